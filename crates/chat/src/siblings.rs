@@ -9,6 +9,7 @@ mod inbox;
 mod marks;
 mod order;
 mod orders;
+mod rechecks;
 mod released;
 mod spans;
 mod unread;
@@ -16,9 +17,9 @@ mod unread;
 use std::collections::BTreeMap;
 
 use hawser_device::internal::{decode, encode};
-use hawser_device::{Device, Event, GroupEvent, LoadError, Received, Via};
+use hawser_device::{Device, Event, GroupEvent, GroupView, LoadError, Received, Via};
 use hawser_protocol::limits::{DAY_MS, PERSON_DEVICES};
-use hawser_protocol::{DeviceId, GroupId};
+use hawser_protocol::{AccountId, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
 use crate::earlier::{Intake, Origin, Outcome, Parcel, Store, Title};
@@ -29,6 +30,7 @@ use inbox::Inbox;
 use marks::Marks;
 use order::Scope;
 use orders::Orders;
+use rechecks::Rechecks;
 
 const VERSION: u8 = 2;
 /// How long it rests when the store or the relays have failed it.
@@ -55,6 +57,7 @@ pub struct Siblings {
     inbox: Inbox,
     claims: Claims,
     marks: Marks,
+    rechecks: Rechecks,
     /// How many times some history could not be sent or fetched, since the user was last told.
     losses: usize,
     #[serde(skip)]
@@ -114,7 +117,7 @@ impl Siblings {
     /// From what was saved, if anything was.
     pub fn load(saved: Option<&[u8]>) -> Result<Self, LoadError> {
         match saved {
-            None => Ok(Self::default()),
+            None => Ok(Self { intake: Intake::after_upgrade(), ..Self::default() }),
             Some([VERSION, rest @ ..]) => decode(rest),
             Some([1, rest @ ..]) => decode::<released::SiblingsV1>(rest).map(Self::from),
             Some([version, ..]) => Err(LoadError::Format((*version).into())),
@@ -131,6 +134,16 @@ impl Siblings {
     /// they are not among [its groups](Device::groups), and can only be read.
     pub fn seatless(&self, device: &Device) -> BTreeMap<GroupId, Title> {
         self.intake.seatless(device)
+    }
+
+    /// The generation to give [`Device::find_direct`] with no connection, if the device has only earlier
+    /// messages of its latest conversation with this person. If that one is still open, the queue moves there.
+    pub fn next_generation(&self, device: &Device, peer: AccountId) -> Option<u32> {
+        let ids = GroupId::direct([device.account(), peer], 0).generations();
+        let latest = *self.intake.seatless(device).range(ids.clone()).next()?.0;
+        let is_later =
+            |it: GroupView| ids.contains(&it.id()) && it.id().generation() > latest.generation();
+        (!device.groups().any(is_later)).then(|| latest.generation() + 1)
     }
 
     /// The pair to save, if that has changed.
@@ -232,6 +245,11 @@ impl Siblings {
         for event in events {
             let Event::Group(group, event) = event else { continue };
             match event {
+                &GroupEvent::Aside { author, is_by_admin, ref bytes } => {
+                    if !self.rechecks.hear(*group, (author, is_by_admin), bytes) {
+                        continue;
+                    }
+                }
                 _ if !group.is_own_channel() => continue,
                 GroupEvent::Received(it) => self.hear(device, *group, it, now_ms),
                 &GroupEvent::Saved { id, .. } => {
@@ -366,6 +384,12 @@ impl Siblings {
         self.wake();
     }
 
+    /// Asks a group what has become of the messages before this record, which a backup has brought.
+    pub(crate) fn ask_for_corrections(&mut self, group: GroupId, end: u64) {
+        self.rechecks.ask(group, end);
+        self.wake();
+    }
+
     pub(crate) fn intake(&self) -> &Intake {
         &self.intake
     }
@@ -378,6 +402,7 @@ impl Siblings {
         now_ms: u64,
     ) -> Result<Outcome, S::Error> {
         self.is_changed |= self.intake.file(store)?;
+        while self.find_stored_gaps(device, store, now_ms)? {}
         let outcome = self.intake.import(device, store, (parcel, Origin::Backup))?;
         self.is_changed |= outcome.is_changed;
         if self.orders.pass_on(device, (parcel.group, None), &outcome, now_ms) {
@@ -386,12 +411,33 @@ impl Siblings {
         Ok(outcome)
     }
 
+    fn find_stored_gaps<S: Store>(
+        &mut self,
+        device: &Device,
+        store: &mut S,
+        now_ms: u64,
+    ) -> Result<bool, S::Error> {
+        let mut has_gap = false;
+        let had_more = self.intake.find_stored_gaps(device, store, &mut has_gap);
+        if has_gap {
+            self.ask_for_deletions(channel::linked(device), now_ms);
+        }
+        had_more.inspect(|it| self.is_changed |= it)
+    }
+
     fn work<S: Store>(
         &mut self,
         device: &mut Device,
         store: &mut S,
         turn: &mut Turn,
     ) -> Result<(), S::Error> {
+        self.rechecks.advance(device, store, &mut self.orders, turn)?;
+        // What a parcel may change depends on them. A device that is alone is spared the pass.
+        let may_get_parcels = device.own_channels().next().is_some();
+        if may_get_parcels && self.find_stored_gaps(device, store, turn.now_ms)? {
+            turn.note_step();
+            return Ok(());
+        }
         self.channels.replace_lost(device, turn);
         let result = self.inbox.advance(device, store, (&mut self.intake, &mut self.orders), turn);
         turn.partial.drain(..).for_each(|(from, group)| self.claims.note_partial(from, group));
@@ -413,7 +459,9 @@ impl Siblings {
                     self.claims.note_partial(from, group);
                 }
             }
-            Some(Note::Owing { to, is_all }) if to == me => self.claims.handle_owing(from, is_all),
+            Some(Note::Owing { to, is_all }) if to == me => {
+                self.claims.handle_owing(from, is_all, now_ms)
+            }
             Some(Note::Paid { to, number }) if to == me => self.claims.handle_paid(from, number),
             Some(Note::Receipt { to, number }) if to == me => {
                 self.orders.handle_receipt(from, number);

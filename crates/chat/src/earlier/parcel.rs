@@ -107,6 +107,15 @@ impl Parcel {
         self.messages.is_empty() && self.deletions.is_empty()
     }
 
+    /// The record after the last that its maker is known to have read.
+    pub(crate) fn end(&self) -> u64 {
+        let last = |it: &Earlier| match &it.content {
+            Content::Text(written) => it.record.max(written.edited_in),
+            Content::Deleted { .. } => it.record,
+        };
+        self.messages.iter().map(last).max().map_or(0, |it| it.saturating_add(1))
+    }
+
     /// How many of its messages have words.
     pub(crate) fn count(&self) -> usize {
         self.messages.iter().filter(|it| it.deletion().is_none()).count()
@@ -157,4 +166,37 @@ impl Earlier {
 pub(crate) fn queued_deletions(group: Option<GroupView>) -> BTreeSet<u64> {
     let targets = group.into_iter().flat_map(|it| it.pending()).filter_map(|it| Target::of(it.1));
     targets.filter(|it| it.aspect == Aspect::Whole).map(|it| it.record).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_protocol::wire::Payload;
+    use hawser_protocol::wire::payload::Kind;
+
+    use super::*;
+    use crate::conversation::Conversation;
+    use crate::samples::{entry, message};
+
+    /// Bug KA41. A new kind does not compile until it is in this list. If it keeps anything in a
+    /// message's `extras`, a parcel must then be made to carry that.
+    #[test]
+    fn no_kind_keeps_what_a_parcel_would_leave_behind() {
+        let next = |it: &Payload| match it.kind.as_ref()? {
+            Kind::Text(_) => Some(Payload::reaction(1, "+")),
+            Kind::Reaction(_) => Some(Payload::edit(1, "Berth 5")),
+            Kind::Edit(_) => Some(Payload::deletion(1)),
+            Kind::Deletion(_) => None,
+        };
+        let mut conversation = Conversation::new(GroupId::default());
+        for (record, payload) in
+            (1..).zip(std::iter::successors(Some(Payload::text("Berth 4")), next))
+        {
+            conversation
+                .push(record, entry(GroupId::default(), 0, message("ada", record, payload)));
+            assert!(
+                conversation.items().iter().filter_map(Item::said).all(|it| it.extras.is_empty())
+            );
+            assert!(conversation.items().iter().all(|it| Earlier::of(it).is_some()));
+        }
+    }
 }

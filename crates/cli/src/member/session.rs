@@ -47,6 +47,8 @@ pub(super) struct Session {
     waited: Cell<Duration>,
     /// Whether it has [waited for a relay](Self::await_relay) in vain.
     has_given_up: Cell<bool>,
+    /// Whether its last wait had made no progress for a while.
+    was_stalled: Cell<bool>,
 }
 
 impl Session {
@@ -57,7 +59,8 @@ impl Session {
             Err(Error::NeedsPassphrase) => open(passphrase(false)?).await,
             opened => opened,
         };
-        let (failed, named, ahead, has_flushed_all, waited, has_given_up) = Default::default();
+        let (failed, named, ahead, has_flushed_all, waited, has_given_up, was_stalled) =
+            Default::default();
         let session = Self {
             client: client?,
             options,
@@ -67,6 +70,7 @@ impl Session {
             has_flushed_all,
             waited,
             has_given_up,
+            was_stalled,
         };
         // Another process may have the device, and a person should see why nothing happens.
         if session.wait(TIMEOUT, session.client.inspect(|_| ())).await.transpose()?.is_none() {
@@ -125,7 +129,14 @@ impl Session {
     ) -> Result<T> {
         let queued =
             || if self.client.state().borrow().relays_full { Stop::Full } else { Stop::Queued };
-        self.answer(work, queued).await?.map_err(crate::exit::after_queuing)
+        let answer = self.answer(work, queued).await;
+        let is_over_quota = |me: &Device| me.groups().any(|it| it.is_over_quota());
+        if answer.is_err() && self.client.inspect(is_over_quota).await.unwrap_or(false) {
+            eprintln!(
+                "hawser: you have sent too much, so the relays wait until your quota has room"
+            );
+        }
+        answer?.map_err(crate::exit::after_queuing)
     }
 
     /// `silence` says what it means if the time runs out.
@@ -200,6 +211,16 @@ impl Session {
         Ok(())
     }
 
+    /// Warns if what has just been saved there has passed anybody's new device by.
+    pub(super) async fn warn_of_passed_by(&self, group: GroupId) {
+        if let Ok(devices @ 1..) = self.view(group, |it| it.passed_by()).await {
+            eprintln!(
+                "hawser: {} of this group's members could not be added, as when a group is full, and will not get this",
+                super::text::count(devices, "new device")
+            );
+        }
+    }
+
     /// Tells the user why a message will not go at once, if it waits for an earlier change.
     pub(super) async fn explain_hold(&self, ticket: Ticket) -> Result<()> {
         if let Operation::Message(id) = ticket.operation
@@ -255,11 +276,20 @@ impl Session {
 
     /// Catches up if it can, and otherwise warns that what follows may be old.
     pub(super) async fn freshen(&self) -> Result<()> {
-        if !self.try_catch_up(self.scope()).await? {
-            return Ok(());
+        self.freshen_or_say_why().await.map(drop)
+    }
+
+    /// The same. It returns why not, if a relay has answered and the rest of a log has stopped coming.
+    pub(super) async fn freshen_or_say_why(&self) -> Result<Option<Stop>> {
+        let on = self.scope();
+        if !self.try_catch_up(on).await? {
+            let look = move |me: &Device| {
+                behind(me, on).filter(|_| on.pending(me).any(|it| !it.is_caught_up()))
+            };
+            return Ok(self.client.inspect(look).await?.filter(|_| self.was_stalled.get()));
         }
         self.hear_siblings().await?;
-        self.flush().await
+        self.flush().await.map(|()| None)
     }
 
     /// Returns whether it has caught up, and warns if not.
@@ -338,7 +368,15 @@ impl Session {
         }
         let told = self.client.mark(Mark::Failures).await?;
         let (failures, after) = self.client.failures_after(told).await?;
+        let is_of_message = |it: &&Entry| matches!(it.ends, Some(Operation::Message(_)));
+        let written_in =
+            HashSet::<_>::from_iter(failures.iter().filter(is_of_message).map(|it| it.group));
         for Entry { group, ends, kind, .. } in failures {
+            // The start of a direct conversation is part of its first message.
+            if ends == Some(Operation::Creation) && group.is_direct() && written_in.contains(&group)
+            {
+                continue;
+            }
             let (fate, reason) = match kind {
                 Kind::Failed { reason, .. } => ("has failed", reason),
                 Kind::Partial { reason } => ("was done only in part", reason),
@@ -399,10 +437,12 @@ impl Session {
             if std::mem::replace(&mut backlog, now) != now {
                 since = Instant::now();
             }
+            let idle = since.elapsed();
+            self.was_stalled.set(idle >= SHORT_TIMEOUT);
             // Room will hardly come soon, but a removal needs none, and may still be on its way.
             let time_limit =
                 time_limit.map(|it| if state.relays_full { SHORT_TIMEOUT } else { it });
-            if time_limit.is_some_and(|time_limit| since.elapsed() >= time_limit) {
+            if time_limit.is_some_and(|time_limit| idle >= time_limit) {
                 return None;
             }
             if began.elapsed() > QUIET {
@@ -434,7 +474,8 @@ fn able_groups(device: &Device) -> impl Iterator<Item = GroupView<'_>> {
 /// Whether what is queued there waits for something that no command should stay for.
 fn is_stuck(group: &GroupView) -> bool {
     let awaits_others = group.awaits_other_device() && !group.is_seating();
-    group.is_rolled_back() || group.is_set_aside() || awaits_others
+    let is_put_off = matches!(group.next_wait(), Some(Wait::Quota | Wait::Blocked));
+    group.is_rolled_back() || group.is_set_aside() || awaits_others || is_put_off
 }
 
 /// Names a group that has not caught up, unless that is for want of a relay.

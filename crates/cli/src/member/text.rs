@@ -155,7 +155,8 @@ fn notice(notice: &Notice, is_direct: bool) -> Option<(Style, String)> {
             let why = "! Nobody you knew here has vouched for this group, so nothing is sent";
             format!("{why}. New to you: {}. See `hawser confirm`.", strangers(new))
         }
-        Notice::Alarm { reason } => format!("! A relay misbehaved: {}", line(reason)),
+        Notice::Alarm { reason, is_loss: true } => format!("! Frozen: {}", line(reason)),
+        Notice::Alarm { reason, .. } => format!("! A relay misbehaved: {}", line(reason)),
     };
     Some((ALERT, alert))
 }
@@ -254,7 +255,7 @@ pub(super) fn time(time_ms: u64) -> String {
 pub(super) fn title(group: GroupView) -> String {
     let unverified = |name| format!("{} (name not verified)", line(name));
     let name = group.unverified_name().map_or_else(|| line(group.name()), unverified);
-    marked(name, group.direct_peer().is_some())
+    group.addressee().map_or_else(|| marked(name, false), |it| marked(line(&it.person), true))
 }
 
 /// A name that no group's can pass for a direct conversation's.
@@ -287,7 +288,7 @@ pub(super) fn warning(group: GroupView) -> Option<String> {
         }
         Some(DirectState::AwaitingSeat) => {
             return Some(format!(
-                "messages wait until this device is added: by {peer}'s once that is online, or by `hawser devices share` on another of yours"
+                "messages wait until this device is added: by {peer}'s once that is online, or by `hawser devices share` on another of yours. If the device that began it is lost, revoke that"
             ));
         }
         _ => {}

@@ -105,7 +105,12 @@ impl Blocks {
 
     /// Whether an answer of this kind is on its way to the relays.
     pub(crate) fn is_telling(&self, standing: Standing) -> bool {
-        !self.is_put_off && self.saved.pending.count(standing) > 0
+        !self.is_put_off && self.has_untold(standing)
+    }
+
+    /// Whether they lack one.
+    pub(crate) fn has_untold(&self, standing: Standing) -> bool {
+        self.saved.pending.count(standing) > 0
     }
 
     /// Has the relays' list read again.
@@ -124,7 +129,8 @@ impl Blocks {
         while self.list.entries.iter().chain(&self.list.lifted).any(|it| it.id == id) {
             id += 1;
         }
-        let earlier = self.list.entries.iter().filter(|it| it.account == account && it.id > 0);
+        let is_hers = |it: &&Block| it.account == account || is_named(it, &handle);
+        let earlier = self.list.entries.iter().filter(is_hers).filter(|it| it.id > 0);
         let lifted = earlier.map(Block::lift).collect();
         let entries =
             vec![cx.identity.sign_block(Block { account, handle, id, ..Block::default() })];
@@ -264,6 +270,11 @@ impl Blocks {
         self.refresh_shown();
         Ok(())
     }
+}
+
+/// Whether this blocks a person with this handle. A restore may have given that to another account.
+fn is_named(entry: &Block, handle: &str) -> bool {
+    entry.blocked().is_some() && !handle.is_empty() && entry.handle == handle
 }
 
 fn only(answer: Answer) -> BlockList {

@@ -17,6 +17,7 @@ mod packed;
 mod pieces;
 mod proofs;
 mod reads;
+mod search;
 mod served;
 mod steering;
 mod stream;

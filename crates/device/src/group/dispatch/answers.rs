@@ -3,7 +3,9 @@
 //! They are hints. One may hasten a repeat or end an intent, but none ends a seat whose log can
 //! still be read, and none makes the device forget the secret of something that it has sent.
 
-use hawser_protocol::wire::{Claimed, Found, Queued, Reason, Refusal, SeatList, Subject, Turn};
+use hawser_protocol::wire::{
+    Claimed, Found, Queued, Reason, Refusal, SeatList, Seated, Subject, Turn,
+};
 use hawser_protocol::{Denial, DeviceId};
 
 use super::consent::{drop_additions_unless_wanted, mark_request};
@@ -212,6 +214,7 @@ impl Group {
                 self.welcome_expired(refusal.number, cx);
             }
             (Subject::Follow, _) if denial.reason == Reason::RolledBack => {
+                cx.device.revoked.note_lost_record(self.feed.read_ms());
                 self.feed.handle_rollback(cx);
                 self.report_last_known(false);
             }
@@ -271,10 +274,14 @@ impl Group {
 
     pub(crate) fn is_inquiring(&self, id: u64) -> bool {
         self.checks.is_inquiring(id)
+            || self.seats.continuation.unadded.iter().any(|it| it.is_inquiring(id))
     }
 
     pub(crate) fn handle_attested(&mut self, found: &Found, cx: &mut Scope) {
-        self.checks.handle_attested(found, cx);
+        match self.seats.continuation.unadded.as_mut().filter(|it| it.is_inquiring(found.id)) {
+            Some(unadded) => unadded.handle_attested(found, cx),
+            None => self.checks.handle_attested(found, cx),
+        }
     }
 
     pub(crate) fn handle_collect(&mut self, epoch: u64) {
@@ -292,8 +299,8 @@ impl Group {
         }
     }
 
-    pub(crate) fn handle_seated(&mut self, epoch: u64) {
-        self.seating.handle_seated(epoch);
+    pub(crate) fn handle_seated(&mut self, seated: &Seated) {
+        self.seating.handle_seated(seated);
     }
 
     pub(crate) fn handle_turn(&mut self, mut turn: Turn) {

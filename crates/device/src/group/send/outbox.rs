@@ -26,7 +26,8 @@ use super::permit::{Blocked, Class, Forbidden, SendFacts, SendPermit, UserMessag
 use crate::base::event::{Failure, GroupEvent, MessageId};
 use crate::base::intent::IntentId;
 use crate::base::retry_timer::RetryTimer;
-use crate::context::Scope;
+use crate::base::wait::Wait;
+use crate::context::{Scope, flights};
 use crate::files::uploads::Clearance;
 use crate::store::Part;
 use crate::trust::roster::Roster;
@@ -82,9 +83,13 @@ pub(in crate::group) struct Outbox {
     /// How many pending messages, from the front, have been posted on this connection.
     posted: usize,
     flight: Flight,
+    /// What those took of the [device's window](flights) when the last was posted.
+    weight: usize,
     /// Whether no further pending message is encrypted, so that there will be room
     /// [ahead](Self::push_ahead).
     is_draining: bool,
+    /// Whether the last answer was that the other person has blocked the user.
+    is_blocked: bool,
     pub(in crate::group) repeat: RetryTimer,
 }
 
@@ -95,6 +100,16 @@ impl Outbox {
 
     pub(in crate::group) fn first(&self) -> Option<MessageId> {
         self.pending_messages.front().map(|pending| pending.id)
+    }
+
+    pub(in crate::group) fn is_blocked(&self) -> bool {
+        self.is_blocked && self.first().is_some()
+    }
+
+    /// Why the relays will take none of them for long.
+    pub(in crate::group) fn obstacle(&self) -> Option<Wait> {
+        let quota = self.repeat.is_barred_for_long().then_some(Wait::Quota);
+        self.is_blocked().then_some(Wait::Blocked).or(quota)
     }
 
     /// The number that the last pending message will have.
@@ -112,6 +127,10 @@ impl Outbox {
 
     pub(in crate::group) fn mark_copied(&mut self) {
         self.counters.copied_through = self.counters.last_id;
+    }
+
+    pub(in crate::group) fn forget_copies(&mut self) {
+        self.counters.copied_through = 0;
     }
 
     /// Whether another copy of the device may have sent the first pending message.
@@ -181,7 +200,10 @@ impl Outbox {
         }
         let size =
             |pending: &PendingMessage| pending.sealed.as_ref().map_or(0, |(_, bytes)| bytes.len());
-        let mut bytes: usize = self.pending_messages.iter().take(self.posted).map(size).sum();
+        let posted = self.pending_messages.iter().take(self.posted).map(size);
+        let mut bytes = 0;
+        self.weight = posted.inspect(|it| bytes += it).map(flights::weight).sum();
+        let room = cx.device.link.flights.room(cx.group);
         let number = |index: usize| self.counters.taken.saturating_add(1 + index as u64);
         let unlogged = number(0)..number(self.pending_messages.len());
         let most = self.flight.size(unlogged, cx.device.now_ms, cx.device.link.busy_ms);
@@ -202,11 +224,16 @@ impl Outbox {
                 }
                 Err(Blocked::Wait(_) | Blocked::Never(Forbidden::Posting)) => break,
             };
+            if self.weight >= room && (self.posted > 0 || !pending.is_small()) {
+                cx.device.link.flights.wait(cx.group);
+                break;
+            }
             let sequence = self.counters.taken + 1 + self.posted as u64;
             let Some(ciphertext) = pending.seal(permit, roster, sequence, &mut seal, cx) else {
                 break;
             };
             bytes += ciphertext.len();
+            self.weight += flights::weight(ciphertext.len());
             let mentions = alert(&pending.content, roster).filter(|_| pending.refused.is_none());
             let (alert, mentions) = (mentions.is_some(), mentions.unwrap_or_default());
             let post = Post { group: cx.group, ciphertext, alert, mentions };
@@ -226,8 +253,19 @@ impl Outbox {
         }
     }
 
+    /// What it takes of the [device's window](flights). That is nothing unless a repeat is soon due.
+    pub(in crate::group) fn flight_weight(&self) -> usize {
+        let is_due = self.repeat.deadline().is_some() && !self.repeat.is_barred_for_long();
+        if self.posted > 0 && is_due && !self.repeat.is_waiting_for_room() {
+            self.weight
+        } else {
+            0
+        }
+    }
+
     /// The log has taken a pending message.
     fn note_progress(&mut self, sequence: u64) {
+        self.is_blocked = false;
         if self.flight.note_record(sequence) {
             self.rewind();
         }
@@ -399,6 +437,7 @@ impl Outbox {
             return;
         };
         self.flight.note_refusal(refusal.number);
+        self.is_blocked = refusal.reason().because(&refusal.detail) == Denial::blocked_for_now();
         match refusal.reason() {
             Reason::WrongEpoch if pending.epoch() < Some(epoch) => self.rewind(),
             // The commit that explains these is on its way, and the timer is there if it is not.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::base::event::MessageId;
 use crate::base::intent::IntentId;
 use crate::base::mentions::disambiguate;
-use crate::context::Scope;
+use crate::context::{Scope, flights};
 use crate::files::uploads::Clearance;
 use crate::group::send::content::{Change, Content};
 use crate::group::send::permit::{Class, SendPermit, UserMessage};
@@ -59,12 +59,18 @@ impl PendingMessage {
         Self { id, content, after, tag, queued_ms, sealed, fingerprints, refused, is_paused }
     }
 
+    /// Whether it may go although the [device's window](flights) is full. A blank or a name always may.
+    pub(super) fn is_small(&self) -> bool {
+        !matches!(&self.content, Content::Payload(it) if it.len() > flights::SMALL_BYTES)
+            || self.refused.is_some()
+    }
+
     /// What it is to a permit, given the state of its file.
     pub(in crate::group) fn class(&self, file: &Clearance) -> Class {
         let is_withdrawn = self.refused.is_some();
         match self.content {
             Content::Revocation(_) => Class::Evidence,
-            Content::Want(_) => Class::Want,
+            Content::Want(_) | Content::Aside(_) => Class::Want,
             Content::Answer(_) if is_withdrawn => Class::WithdrawnAnswer,
             Content::Answer(_) => Class::Answer,
             // Release 0.1.0 queued both the user's names and repeats of them, which are now blanks.
