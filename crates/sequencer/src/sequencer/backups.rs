@@ -19,7 +19,7 @@ use crate::entry::Action;
 use crate::layout::ShardId;
 use crate::origin::Now;
 use crate::phase::Phase;
-use crate::state::Group;
+use crate::state::{Group, Restoration};
 
 /// A page ends with the item that takes it past this size. It becomes one entry of a log.
 const PAGE_BYTES: usize = 256 << 10;
@@ -163,8 +163,10 @@ impl Sequencer {
         }
         for shard in 0..self.state.layout.shards() {
             if self.leadership(shard).is_ok() && !self.state.restoration(shard).is_awaited() {
-                let (stage, backup) = (restore_step::Stage::Begin.into(), Restoration::AWAITED.into());
-                let step = RestoreStep { shard: shard.into(), stage, backup, ..RestoreStep::default() };
+                let (stage, backup) =
+                    (restore_step::Stage::Begin.into(), Restoration::AWAITED.into());
+                let step =
+                    RestoreStep { shard: shard.into(), stage, backup, ..RestoreStep::default() };
                 self.propose(shard, Action::Restore(step.encode_to_vec().into()));
             }
         }

@@ -54,7 +54,7 @@ use self::memberships::Memberships;
 pub use self::memberships::Span;
 use self::push::PushState;
 pub(crate) use self::push::{Subscriber, find_cursor};
-use self::restoration::Restoration;
+pub(crate) use self::restoration::Restoration;
 use self::retention::Retention;
 pub(crate) use self::retention::STOP_MS;
 use self::roll_index::RollIndex;

@@ -174,7 +174,9 @@ impl StateMachine {
         let restoration = &mut self.restoration;
         match step.stage() {
             Stage::Check => {}
-            Stage::Begin if step.backup == Restoration::AWAITED => restoration.backup = Some(step.backup),
+            Stage::Begin if step.backup == Restoration::AWAITED => {
+                restoration.backup = Some(step.backup)
+            }
             Stage::Begin => {
                 (restoration.backup, restoration.began_ms) = (Some(step.backup), time_ms)
             }
