@@ -4,6 +4,7 @@
 mod chunks;
 mod costs;
 mod delivery;
+mod edge_answers;
 mod edges;
 mod evictions;
 mod files;
