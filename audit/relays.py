@@ -248,8 +248,11 @@ class Relays:
 
     def confirm_leaps(self):
         while not self.stopping.wait(0.1):
-            if any(json.loads(relay.fetch("/status") or "{}").get("unconfirmed_leap_ms") for relay in list(self.all) if relay.process):
+            pages = [json.loads(page) for relay in list(self.all) if relay.process and (page := relay.fetch("/status"))]
+            # Off loopback only an operator's command can ask.
+            if not pages or any(it.get("unconfirmed_leap_ms") for it in pages):
                 self.admin("confirm-time", seconds=10)
+                self.stopping.wait(0.4)
 
     def mend(self):
         """Brings back every relay. None is struck again before all are ready, as the promise asks."""
