@@ -184,7 +184,8 @@ fn a_file_is_not_said_to_be_given_up_once_its_message_is_posted() {
         world.run(1000);
         let (id, _) = world.view(0, group).unsent().next().unwrap();
         assert_eq!(world.phones[0].device.cancel_file(group, id, world.now_ms), !is_stored);
-        world.intercept = Box::new(|_| None);
+        // The relay takes posts again, and still has the part, of which a new session asks.
+        world.intercept = Box::new(move |request| Some(vec![depot.borrow_mut().answer(request)?]));
         world.settle();
         assert_eq!(heard(&world, group).contains(&true), is_stored);
     }
