@@ -21,7 +21,7 @@ const FULL_DOUBLINGS: u8 = 4;
 /// A relay has no room for a ranged read while a crowd's are under way, and cannot say for how long.
 const READ_DOUBLINGS: u8 = 5;
 /// A refusal costs a leader about what a message does. So the wait for a message that it keeps refusing
-/// doubles, up to this.
+/// doubles from the third refusal on, up to this.
 const LONGEST_OVERLOAD_MS: u64 = 4000;
 
 /// No limit on a rate asks for so long a wait, but a daily quota does.
@@ -104,7 +104,7 @@ impl RetryTimer {
         let asked_ms = u64::from(refusal.retry_after_ms) << doublings;
         let asked_ms = match (refusal.subject(), refusal.reason()) {
             (Subject::Post, Reason::Overloaded) => {
-                asked_ms.max(LONGEST_OVERLOAD_MS.min(asked_ms << self.tries.min(8)))
+                asked_ms.max(LONGEST_OVERLOAD_MS.min(asked_ms << (self.tries.clamp(1, 9) - 1)))
             }
             _ => asked_ms,
         };
@@ -193,6 +193,6 @@ mod tests {
     #[test]
     fn a_message_that_keeps_being_refused_backs_off_to_a_few_seconds() {
         let time_ms = ten_tries_ms(Subject::Post);
-        assert!((27_000..42_000).contains(&time_ms), "{time_ms} ms");
+        assert!((24_000..36_000).contains(&time_ms), "{time_ms} ms");
     }
 }
