@@ -565,32 +565,6 @@ impl Outbox {
     pub(in crate::group) fn load_message(&mut self, pending: PendingMessage) {
         self.pending_messages.push_back(pending);
     }
-
-    /// The seat is ending. Takes out the messages that can go on in another, if those that may have been sent end so.
-    pub(in crate::group) fn take_unsent(
-        &mut self,
-        sent: &Failure,
-        cx: &mut Scope,
-    ) -> VecDeque<PendingMessage> {
-        // Messages end in order, so none goes on that is before one which may have been sent.
-        let ends = |it: &PendingMessage| {
-            let may_be_sent = !it.fingerprints.is_empty() || self.is_shared(it.id);
-            it.id == AHEAD || (may_be_sent && *sent != Failure::Moot)
-        };
-        let ending = self.pending_messages.iter().rposition(ends).map_or(0, |at| at + 1);
-        let mut kept = self.pending_messages.split_off(ending);
-        for pending in &mut kept {
-            pending.fingerprints.clear();
-            cx.touch(Part::PendingMessage(pending.id));
-        }
-        kept
-    }
-
-    /// Puts those back once the rest have ended, to be the first of a new seat.
-    pub(in crate::group) fn requeue(&mut self, unsent: VecDeque<PendingMessage>, cx: &mut Scope) {
-        self.pending_messages = unsent;
-        self.renumber(0, cx);
-    }
 }
 
 /// Tells the user how one of their messages ended.

@@ -1,6 +1,9 @@
-//! Moving an outbox in which nothing has been encrypted to another group. Its messages keep their ids.
+//! Moving messages that cannot have been sent to another group or seat. They keep their ids.
 
-use super::{Counters, Outbox};
+use std::collections::VecDeque;
+
+use super::{AHEAD, Counters, Outbox, PendingMessage};
+use crate::base::event::Failure;
 use crate::context::Scope;
 use crate::store::Part;
 
@@ -25,5 +28,31 @@ impl Outbox {
     fn touch_all(&self, cx: &mut Scope) {
         self.pending_messages.iter().for_each(|it| cx.touch(Part::PendingMessage(it.id)));
         cx.touch(Part::Header);
+    }
+
+    /// The seat is ending. Takes out the messages that can go on in another, if those that may have been sent end so.
+    pub(in crate::group) fn take_unsent(
+        &mut self,
+        sent: &Failure,
+        cx: &mut Scope,
+    ) -> VecDeque<PendingMessage> {
+        // Messages end in order, so none goes on that is before one which may have been sent.
+        let ends = |it: &PendingMessage| {
+            let may_be_sent = !it.fingerprints.is_empty() || self.is_shared(it.id);
+            it.id == AHEAD || (may_be_sent && *sent != Failure::Moot)
+        };
+        let ending = self.pending_messages.iter().rposition(ends).map_or(0, |at| at + 1);
+        let mut kept = self.pending_messages.split_off(ending);
+        for pending in &mut kept {
+            pending.fingerprints.clear();
+            cx.touch(Part::PendingMessage(pending.id));
+        }
+        kept
+    }
+
+    /// Puts those back once the rest have ended, to be the first of a new seat.
+    pub(in crate::group) fn requeue(&mut self, unsent: VecDeque<PendingMessage>, cx: &mut Scope) {
+        self.pending_messages = unsent;
+        self.renumber(0, cx);
     }
 }
