@@ -404,7 +404,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [X3: The messages of a poisoned epoch were lost to its victims](bugs/x3-a-poisoned-epoch-cannot-be-read.md) (tried)
 - [KA11: A browser can delete a device when its disk is full, or lose words if it is killed just after Send](bugs/ka11-a-browser-can-delete-a-device-when-its-disk.md)
 - [KA15: A contact who uses a group's name first gets what is sent to that name](bugs/ka15-a-contact-who-uses-a-groups-name-first-gets.md)
-- [KA17: A captured relay can end a direct conversation by replaying a lifted block](bugs/ka17-a-captured-relay-can-end-a-direct-conversation-by.md)
 - [KA18: Where `f1688e7b` deferred a succession, a later joiner can post against the rule, or displace the heir](bugs/ka18-where-f1688e7b-deferred-a-succession-a-later-joiner-can.md)
 - [KA21: One false report can keep people out of a restarted group, or stop its restart](bugs/ka21-one-false-report-can-keep-people-out-of-a.md)
 - [KA23: After several restores, a cluster can wait until disks are emptied by hand](bugs/ka23-after-several-restores-a-cluster-can-wait-until-disks.md)
@@ -1505,3 +1504,4 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XR14: An `enrol` that exits with 5 is carried out by the next command](bugs/xr14-an-enrol-that-exits-with-5-is-carried-out.md)
 - [XL1: A large addition does not end while others change keys](bugs/xl1-a-large-addition-does-not-end-while-others-change.md)
 - [XL9: A long addition starts again with every command](bugs/xl9-a-long-addition-starts-again-with-every-command.md)
+- [KA17: A captured relay could end a direct conversation by replaying a lifted block](bugs/ka17-a-captured-relay-can-end-a-direct-conversation-by.md)
