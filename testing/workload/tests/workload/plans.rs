@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hawser_workload::{
     Action, ActionKind, Arrival, Change, ChangeKind, DeviceId, GroupId, Part, PastKind, Plan,
-    Request, Stamp, Time,
+    Request, Seat, Stamp, Time,
 };
 
 use crate::load;
@@ -262,4 +262,19 @@ fn phones_that_come_and_go_have_habits_at_the_rates_of_a_steady_state() {
     let usual = shares(&[]);
     assert!(usual.iter().all(|it| (0.9..1.1).contains(it)), "{usual:?}");
     assert_eq!(shares(&["churn.online_s=0"]), [0.0; 3]);
+}
+
+/// Lead KL1. Such a newcomer returns with all the other absent members, so a drain that is cut short ends without it.
+#[test]
+fn most_newcomers_to_the_storm_of_24_000_are_offline_until_its_drain() {
+    let cut = "population.devices=24500 population.online=0.06 duration_s=35 event.0.times=1 event.1.times=1";
+    let plan = plan("storm-24k", &Vec::from_iter(cut.split(' ')));
+    let group = plan.groups().iter().position(|it| it.name.is_some()).unwrap();
+    let seats = plan.seats(GroupId(group as u32)).iter();
+    let (founders, newcomers): (Vec<&Seat>, Vec<_>) = seats.partition(|it| it.from == Time::PAST);
+    let is_absent = |seat: &&&Seat| {
+        plan.sessions(seat.device).iter().all(|it| it.until <= seat.from || it.from >= plan.end())
+    };
+    let absent = [&founders, &newcomers].map(|it| it.iter().filter(is_absent).count());
+    assert!(absent[0] > 20_000 && 2 * absent[1] > newcomers.len(), "{absent:?}");
 }
