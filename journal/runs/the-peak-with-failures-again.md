@@ -42,3 +42,35 @@ Load machines dealt keys in 96, 115 and 144 s, enrolled in 79, 134 and 138 s, an
 ## The second run
 
 **The question.** That run led to the fixes of XP30, [XP40](../bugs/xp40-one-shards-window-collapsed.md) and [XP41](../bugs/xp41-delay-held-the-write-limit-under-its-floor.md), which have run only in models and on nine relays. Do they bring the longest sends within 10 s and 20 s?
+
+It was of `044208c6`, with the same seed and rig, and 40 s of overtime. **Nothing was lost or owed, and P14 holds. P2 breaks by 3 s, and both musts are missed.**
+
+| | Must | `598afa08` | First run | This run |
+|---|---|---|---|---|
+| The longest send after the region's cut: the median part; the worst | 10 s | 8.4 s; 26 s | 48 s; 133 s | **10.9 s; 22 s** |
+| After the 19 | 20 s | 130 s | 43 s; 50 s | 15.6 s; **23 s** |
+| The longest removal | | 91 s | 58 s | 13 s |
+| Records a second, in the 20 s after the 19 | | 34,000, then 12,000 | 90,000 to 132,000 | 102,000 to 168,000 |
+| Wait p50 and p99 in the median window, before any fault | | 0.33 s; 2.0 s | 0.59 s; 16 s | 0.33 s; **3.1 s** |
+| With all forty back | | 0.33 s; 0.66 s | 0.66 s; 7.3 s | 0.29 s; **2.0 s** |
+| After the 19 | | 29 s; 151 s | 4.5 s; 31 s | 2.2 s; 8.1 s |
+| The drain's deliveries have ended | 550 s | 510 s | About 420 s | About 330 s |
+
+The hosts were quieter than in the first run, so the two do not show what the fixes gain by themselves. Phones were 9 ms late to act at p99, and 0.6 s late to read.
+With no fault, p99 was worse than at `598afa08`, which was not traced. A tenth of the survivors had over three cores withheld then.
+Each survivor compressed its samples at about 135 s, which took about a second. The samples of the 19 were not kept.
+
+| Of the 21 survivors, with no fault; and from 135 to 150 s | The limit | Half | 90% | Last |
+|---|---|---|---|---|
+| Cores computing | | 1.3; 2.0 | 1.5; 2.3 | 1.5; 2.4 |
+| Cores in the kernel | | 2.4; 2.5 | 2.6; 2.7 | 2.7; 2.8 |
+| Cores withheld by the host | | 1.0; 0.5 | 3.3; 1.3 | 4.0; 2.8 |
+| Cores idle | | 3.5; 3.0 | 3.9; 3.5 | 3.9; 3.7 |
+| The node's thread, % running | | 47; 74 | 55; 86 | 58; 88 |
+| The link's thread, % running | | 85; 93 | 97; 96 | 99; 97 |
+| The disk, % busy | | 16; 16 | 26; 21 | 31; 24 |
+| Mean wait for a quorum, ms | 70 to 80; 80 to 150 | 155; 774 | 163; 901 | 171; 1,011 |
+| In the gateway | | 5; 247 | 13; 467 | 16; 786 |
+
+Load machines dealt keys in 72, 78 and 90 s, enrolled in 60, 62 and 63 s, and created groups in 82, 83 and 84 s.
+Machines still wait for their links. What is left of the stalls is [N590](../bugs/n590-a-regions-loss-at-the-peak-stalls-sends.md).
