@@ -1,8 +1,8 @@
 //! Direct conversations, which commands name as `@PERSON`.
 
 use anyhow::Result;
+use hawser_client::Device;
 use hawser_client::native::Error;
-use hawser_client::{Device, GroupView, Wait};
 use hawser_protocol::GroupId;
 use hawser_protocol::text::fold;
 
@@ -103,10 +103,9 @@ pub(super) async fn finish<T>(
 }
 
 async fn until_held(group: GroupId, session: &Session) -> Result<()> {
-    let is_held = |it: GroupView| it.awaits_other_device() || it.next_wait() == Some(Wait::Blocked);
     loop {
         tokio::time::sleep(session.options.timeout.unwrap_or(SHORT_TIMEOUT)).await;
-        if session.view(group, is_held).await? {
+        if session.view(group, |it| it.awaits_other_device()).await? {
             return Ok(());
         }
     }

@@ -474,7 +474,7 @@ fn able_groups(device: &Device) -> impl Iterator<Item = GroupView<'_>> {
 /// Whether what is queued there waits for something that no command should stay for.
 fn is_stuck(group: &GroupView) -> bool {
     let awaits_others = group.awaits_other_device() && !group.is_seating();
-    let is_put_off = matches!(group.next_wait(), Some(Wait::Quota | Wait::Blocked));
+    let is_put_off = group.next_wait() == Some(Wait::Quota);
     group.is_rolled_back() || group.is_set_aside() || awaits_others || is_put_off
 }
 

@@ -75,7 +75,9 @@ impl Group {
         {
             return self.handle_no_seat(cx);
         }
-        if !matches!(denial.reason, Reason::Queued | Reason::WrongEpoch | Reason::Full) {
+        if !matches!(denial.reason, Reason::Queued | Reason::WrongEpoch | Reason::Full)
+            && denial != Denial::blocked_for_now()
+        {
             self.note_refusal(refusal);
         }
         if denial == Denial::suspended_by_operator() {

@@ -38,7 +38,7 @@ impl Group {
             DirectState::Ended
         } else if self.awaits_direct_seat() {
             DirectState::AwaitingSeat
-        } else if self.awaits_other_device() {
+        } else if self.lacks_a_device() {
             DirectState::AwaitingPeer
         } else {
             DirectState::Open
@@ -52,6 +52,10 @@ impl Group {
 
     /// Whether it is one that waits for another device, perhaps for days.
     pub(in crate::group) fn awaits_other_device(&self) -> bool {
+        self.lacks_a_device() || self.outbox.is_blocked()
+    }
+
+    fn lacks_a_device(&self) -> bool {
         let roster = self.roster().filter(|it| it.is_direct());
         self.awaits_direct_seat() || roster.is_some_and(|it| it.absentees().next().is_some())
     }

@@ -507,6 +507,7 @@ impl Outbox {
         }
         self.rewind();
         self.repeat.reset();
+        self.is_blocked = false;
     }
 
     /// The same for every pending message that takes the right to post.

@@ -122,6 +122,8 @@ fn a_block_stops_his_messages_while_no_device_that_could_end_it_is_connected() {
         world.run(30_000);
         assert_eq!(world.relay.records(id).len(), logged, "his message is taken");
         assert_eq!(world.view(ANA, id).next_wait().map(|it| it.name()), Some("blocked"));
+        world.run(300_000);
+        assert!(world.phones[ANA].device.is_settled(), "it is no work, and no trouble");
         match ending {
             "she unblocks him" => {
                 world.phones[tablet].device.unblock(account("ana"), world.now_ms).unwrap();
