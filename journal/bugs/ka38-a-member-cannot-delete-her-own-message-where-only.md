@@ -10,6 +10,6 @@ Open: A member cannot delete her own message where only admins post, and an acco
 
 **Awaited groups.** A phone's list of them is empty if its account's list has over 256 entries, as that is too slow to read for each connection. The groups still seat it.
 
-**Listing.** `groups` took 70 s for 4,200, as it made three calls for each, and the device looked over all its groups between two calls. It now makes them together.
+**Listing.** `groups` took 70 s for 4,200, as it made three calls for each, and the device looked over all its groups between two calls. It now makes them together. For 600 groups, in three alternate runs of a debug build, that took 0.33 to 0.38 s, where it had taken 0.63 to 0.70.
 
 **Test.** `a_member_deletes_her_own_message_where_only_admins_post`, expected to fail.
