@@ -21,7 +21,7 @@ const IDLE: f64 = 0.25;
 /// it has read its group, and the queue may be none of history's making.
 const FLOOR: (f64, f64) = (32_000.0, 0.125);
 /// The same for what goes to devices. One that has fallen behind must read faster than its groups are written.
-const DEVICES_FLOOR: (f64, f64) = (256_000.0, 1.0);
+const DEVICES_FLOOR: (f64, f64) = (128_000.0, 1.0);
 /// Those are reviewed this often.
 const REVIEW: Duration = Duration::from_millis(100);
 /// A queue is standing once this many reviews in a row have found it.
@@ -150,7 +150,8 @@ impl Pace {
         follow(&mut self.log_rate, (log_bytes - log_bytes_then) as f64, 5.0);
 
         let floor = floor.0.max(floor.1 * self.log_rate);
-        if self.rate < 2.0 * floor {
+        let is_idle = self.rate < 2.0 * FLOOR.0.max(self.share_of_log());
+        if is_idle {
             follow(&mut self.noise_s, link.min(TARGET / 2).as_secs_f64() * seconds, 2.0);
         }
         let target_s = if is_late { LATE.1 } else { TARGET }.as_secs_f64().max(2.0 * self.noise_s);
@@ -160,7 +161,7 @@ impl Pace {
         self.queued = if delay > 1.0 { self.queued.saturating_add(1) } else { 0 };
         self.idle = if delay <= IDLE { self.idle.saturating_add(1) } else { 0 };
         let demand = self.rate.max(floor);
-        let is_wary = self.rate < 2.0 * floor && self.noise_s > LATE.1.as_secs_f64();
+        let is_wary = is_idle && self.noise_s > LATE.1.as_secs_f64();
         let from = match self.limit {
             // To cut a limit that does not bind would change nothing.
             limit if self.queued >= STANDING => limit.map_or(demand, |it| it.min(1.25 * demand)),

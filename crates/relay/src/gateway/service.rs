@@ -74,6 +74,11 @@ impl Gateway {
         }
     }
 
+    /// Whether a session that is lent out has had history among what it is writing.
+    pub fn is_sending_history(&mut self, id: SessionId) -> bool {
+        self.sessions.get(id).is_some_and(|session| session.has_history())
+    }
+
     /// Whether some edge has room for the newcomers that are turned away.
     pub fn knows_open_edge(&self) -> bool {
         self.referrer.knows_open_edge()

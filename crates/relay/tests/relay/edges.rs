@@ -509,7 +509,7 @@ fn pages_wait_while_the_relays_log_is_delayed_and_live_records_do_not() {
             pair.now,
         );
     }
-    backpressure.history_credit(250_000, pair.now);
+    backpressure.history_credit(100_000, pair.now);
     pair.feeder.set_pressure(pair.now, &backpressure);
     assert_eq!(pair.update(page(GATEWAY, records())), []);
     assert_eq!(pair.update(record("live")), [record("live")]);

@@ -492,7 +492,9 @@ impl Server {
                 match connection.fill(&mut self.udp, &mut self.gateway, write, &mut self.output) {
                     Ok(bytes) => {
                         self.figures.written_bytes[class as usize] += bytes as u64;
-                        self.history_credit.spend(if class == Class::History { bytes } else { 0 });
+                        // What a turn at history left unwritten goes in another lane, if live records joined it.
+                        let has_history = self.gateway.is_sending_history(id);
+                        self.history_credit.spend(if has_history { bytes } else { 0 });
                         match class {
                             Class::Handshake => {}
                             _ if connection.is_quic() => self.budget.spend_on_packets(class, bytes),
