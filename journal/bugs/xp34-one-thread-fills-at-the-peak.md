@@ -22,7 +22,7 @@ A profile of the thread during a morning on one machine was flat. No function of
 
 | Step | Now |
 |---|---|
-| 1 | Shards are shared out. A device doubles its wait for a message that keeps being refused, up to 4 s. Reads of history get 4 ms of a round, and [packing](../decisions/every-hop-is-packed.md#packing-off-the-nodes-thread) is off the thread |
+| 1 | Shards are shared out. A device doubles its wait for a message that keeps being refused, up to 2 s. Reads of history get 4 ms of a round, and [packing](../decisions/every-hop-is-packed.md#packing-off-the-nodes-thread) is off the thread |
 | 2 | After three silent relays an edge [tries another region](../../crates/relay/src/edge/search.rs), and allows 1.5 s for that. It keeps its devices for as long as relays would take to greet them, and for as long as relays say that all are stalled |
 | 3 | Each move doubles its patience, up to eight times |
 | 4 | In a general stall, a waiting device's dials slow to one a minute |

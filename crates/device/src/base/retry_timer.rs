@@ -21,8 +21,8 @@ const FULL_DOUBLINGS: u8 = 4;
 /// A relay has no room for a ranged read while a crowd's are under way, and cannot say for how long.
 const READ_DOUBLINGS: u8 = 5;
 /// A refusal costs a leader about what a message does. So the wait for a message that it keeps refusing
-/// doubles from the third refusal on, up to this.
-const LONGEST_OVERLOAD_MS: u64 = 4000;
+/// doubles from the third refusal on, up to this. Any longer, and it would add much to the longest sends.
+const LONGEST_OVERLOAD_MS: u64 = 2000;
 
 /// No limit on a rate asks for so long a wait, but a daily quota does.
 const LONG_WAIT_MS: u64 = 30_000;
@@ -193,6 +193,6 @@ mod tests {
     #[test]
     fn a_message_that_keeps_being_refused_backs_off_to_a_few_seconds() {
         let time_ms = ten_tries_ms(Subject::Post);
-        assert!((24_000..36_000).contains(&time_ms), "{time_ms} ms");
+        assert!((14_000..21_000).contains(&time_ms), "{time_ms} ms");
     }
 }
