@@ -367,6 +367,7 @@ Measurements, soaks and independent checks.
 - [Audits and soaks before 0.2.0](runs/audits-and-soaks-before-0-2-0.md)
 - [Lost nodes and full restarts before 0.2.0](runs/losses-and-restarts-before-0-2-0.md)
 - [Performance before 0.2.0](runs/performance-before-0-2-0.md)
+- [Three leads were not real](runs/three-leads-were-not-real.md)
 
 ## Bugs
 

@@ -11,6 +11,10 @@ Open: No storm among 24,000 has drained.
 - **Recorded in.** `runs/storms-among-24000.md:41,46-47`
 - **Evidence.** Read, for the quota: `crates/device/src/base/consent.rs:51`
 
-**Fix.** None has been tried.
+**The newcomers who never entered (lead KL1).** The quota for strangers is not the cause, as the generator's phones have had none since before those storms. Nor does a tree's download begin again at each epoch, by reading: a newcomer asks for the tree of its own seat's epoch.
+In one storm among 24,500 with 6% online, the plan keeps seven of the group's nine newcomers offline until the drain, with 22,423 other members. The generator serves those in order of return, and a join waits its turn like a backlog.
+So a drain that is cut short ends without the same newcomers each time, and one that returned at its start has then been online for its 110 s. That fits all that was recorded, but those runs' reports are gone, so the two devices were not identified.
 
-**Test.** None yet. It was found by reading, and has not been shown on real programs.
+**Fix.** None. One more storm was begun, and ended in set-up when its relays' data folders vanished, for a cause that was not found. So there is still no verdict.
+
+**Test.** `most_newcomers_to_the_storm_of_24_000_are_offline_until_its_drain` shows the plan. No test shows the missing verdict.

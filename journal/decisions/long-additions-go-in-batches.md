@@ -16,6 +16,23 @@ No format or message changes, so it works with relays and members of 0.2.0.
 - **A long list is saved about once a batch,** and always before a commit leaves. It is written whole, and was written for every frame of answers.
 - **A list with more outsiders than seats is refused at once,** if it has over 256. A batch that is refused for good ends the addition, which names all who are left.
 
+## Measured
+
+By the two bugs' scripts, on three relays, one run each. The machine's 32 cores were shared, at load averages of 60 to 300. "Before" is the report's figure, with release programs.
+
+| People | Link | A key changes every | Before | After | Build |
+|---|---|---|---|---|---|
+| 300 | 3G | 2.5 s | not in 90 s | 57 s | debug |
+| 300 | 3G | | 28 s | 26 s | debug |
+| 1,000 | 3G | | never, or 81 s with `--timeout` | 69 s, and 68 s | debug |
+| 8,000 | loopback | 1 s | not in 120 s | 28 s | optimised |
+| 8,000 | loopback | 1 s | | not in 90 s; 6,000 of them in 60 s | debug, beside a compilation |
+| 8,000 | loopback | | 12 s | 51 s | debug |
+| 30,000 | loopback | | never without `--timeout` | 158 s | debug |
+
+The last two are 6.4 and 5.3 ms a person, so the time is in step with the list. What batches cost an optimised build in a quiet group was not measured.
+One more optimised run of the busy case had not ended in 90 s. A set-up of 24,500 phones ran beside it, the scene had about two cores, and over a hundred `rotate` commands had piled up on its three devices.
+
 ## Not chosen
 
 None of these was built.
