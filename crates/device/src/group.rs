@@ -174,6 +174,7 @@ impl Group {
         self.fetch_commits(cx);
         // No record would ever confirm a leave from a log that has been rolled back.
         if self.feed.is_refused() && self.roster().is_some() && self.intents.has_leave() {
+            self.restart().may_have_left = self.intents.may_be_sent();
             self.decline(cx);
         }
         self.seek_seat(cx);
@@ -210,8 +211,8 @@ impl Group {
                 self.outbox.rewind();
             }
             self.check_members(cx);
-            self.advance_unadded(cx);
             self.review_intents(cx);
+            self.advance_unadded(cx);
         }
         if self.post_messages(cx) {
             // Pending messages have failed, and a leave may have been waiting for them.
@@ -225,18 +226,42 @@ impl Group {
 
     /// Fills a group that this device has just founded in a frozen one's place.
     pub(crate) fn inherit(&mut self, heir: &Inheritance, cx: &mut Scope) {
-        heir.intents().for_each(|it| drop(self.request_change(it, cx)));
+        let devices = Vec::from_iter(heir.seated.iter().map(|it| it.device));
+        let people = Vec::from_iter(heir.reserved.iter().chain(&heir.vacated).cloned());
+        // It is all one intent, so that it is one commit.
+        if !devices.is_empty() {
+            drop(self.request_change(Intent::Add(devices), cx));
+            self.intents.add_to_first(people, cx);
+        } else if !people.is_empty() {
+            drop(self.request_change(Intent::AddPeople(people), cx));
+        }
         heir.seated.iter().for_each(|it| self.intents.learn_owner(it.device, &it.person, cx));
-        self.seats.continuation.expect(heir.others.clone(), cx);
+        self.seats.continuation.expect(heir.others.clone(), &heir.vacated, cx);
     }
 
-    /// Goes on with that, once every intent has ended.
+    /// Goes on with that. It must come between the review of the intents and any commit.
     fn advance_unadded(&mut self, cx: &mut Scope) {
-        while let Some(roster) = self.standing.roster().filter(|_| self.intents.is_empty())
-            && let people = self.seats.continuation.advance(roster, cx)
-            && !people.is_empty()
-        {
-            drop(self.request_change(Intent::AddPeople(people), cx));
+        let is_first = self.roster().is_some_and(|it| it.epoch() == 0);
+        let Some(unadded) = self.seats.continuation.unadded.as_mut().filter(|it| it.is_pending)
+        else {
+            return;
+        };
+        if !is_first {
+            if self.intents.is_empty() {
+                self.seats.continuation.finish(cx);
+            }
+            return;
+        }
+        let mut people = self.intents.owners_in_first(self.claims.denied());
+        people.retain(|it| unadded.try_by_name(it, cx));
+        if !people.is_empty() {
+            self.intents.add_to_first(people, cx);
+            self.review_intents(cx);
+        } else if self.intents.is_empty() {
+            // Members take the first commit for the restart's own, so no later addition may be in it.
+            drop(self.request_change(Intent::Rotate, cx));
+            self.seats.continuation.finish(cx);
+            self.review_intents(cx);
         }
     }
 

@@ -26,7 +26,23 @@ impl Device {
         if group.restart().is_some_and(|it| it.successor().is_some()) {
             return Ok(());
         }
-        self.command(id, now_ms, Group::want_restart)
+        self.command(id, now_ms, Group::want_restart)?;
+        // A second restore of one backup has lost the links by which absent members find the new group.
+        let earlier = self.groups_of(self.conversation(id));
+        for old in earlier.into_iter().filter(|it| *it != id && !it.is_direct()) {
+            self.report_continued(old, false);
+        }
+        self.hurry();
+        Ok(())
+    }
+
+    /// Reports a group that has been continued. Its own roll would bring back whoever has gone since.
+    fn report_continued(&mut self, id: GroupId, has_roll: bool) -> Option<()> {
+        let epochs =
+            self.group(id).filter(GroupView::has_ended)?.last_epoch().map_or(0, |it| it + 1);
+        let roll = self.group(self.last_successor(id))?.latest_roll()?;
+        self.tell(id, |group, _| group.restart().ask_by(roll, epochs, has_roll));
+        Some(())
     }
 
     /// The user has been told of those whom a restart [could not add](crate::GroupView::unadded).
@@ -57,14 +73,9 @@ impl Device {
             // Whoever has named this device as a witness must not learn the roll of a live group.
             Some(State::AskAgain(_))
                 if self.groups.get(&id).is_some_and(|it| it.is_found_live()) => {}
-            // A second restore has lost its restart. The old roll would bring back whoever has gone since.
+            // A second restore has lost its restart.
             Some(State::AskAgain(has_roll)) if self.group(id).is_some_and(is_continued) => {
-                let epochs = self.group(id).and_then(|it| it.last_epoch()).map_or(0, |it| it + 1);
-                if let Some(roll) =
-                    self.group(self.last_successor(id)).and_then(|it| it.latest_roll())
-                {
-                    self.tell(id, |group, _| group.restart().ask_by(roll, epochs, has_roll));
-                }
+                self.report_continued(id, has_roll);
             }
             Some(State::AskAgain(has_roll)) => {
                 self.tell(id, |group, _| group.report_last_known(has_roll));
@@ -253,9 +264,10 @@ impl Device {
         }
         // She may have asked for more since the device entered it.
         let (devices, people) = legacy.leavers();
+        let is_by_admin = !named.is_by_heir && !legacy.doubts_founder();
         self.tell(id, |group, cx| {
             group.cast_out(devices, people, cx);
-            if !named.is_by_heir {
+            if is_by_admin {
                 group.clear_founder(cx);
             }
         });

@@ -147,6 +147,15 @@ impl Claims {
         self.denied.retain(|device, _| intents.additions().any(|it| it.devices.contains(device)));
     }
 
+    pub(in crate::group) fn denied(&self) -> impl Iterator<Item = DeviceId> {
+        self.denied.keys().copied()
+    }
+
+    /// Whose devices the Lookup with this id asks for.
+    pub(in crate::group) fn person_asked(&self, id: u64) -> Option<&str> {
+        if let Question::Devices(person) = self.open.get(&id)? { Some(person) } else { None }
+    }
+
     pub(super) fn is_denied(&self, device: &DeviceId) -> bool {
         self.denied.contains_key(device)
     }

@@ -11,7 +11,6 @@ use hawser_protocol::{AccountId, DeviceId};
 
 use super::intents::Intents;
 use super::pending_removals::PendingRemovals;
-use crate::base::intent::Intent;
 use crate::base::peer::{Peer, Person};
 use crate::base::restart::{RestartPlan, Suspicion};
 use crate::context::{Context, Scope};
@@ -22,6 +21,8 @@ pub(crate) struct Legacy<'a> {
     pub(in crate::group) roster: &'a Roster,
     pub(in crate::group) removals: &'a PendingRemovals,
     pub(in crate::group) intents: &'a Intents,
+    /// If the group continues another, those whom the user has yet to answer for.
+    pub(in crate::group) suspects: &'a [(Peer, Suspicion)],
 }
 
 /// What a restarted group begins with.
@@ -31,24 +32,13 @@ pub(crate) struct Inheritance {
     pub(crate) seated: Vec<Peer>,
     /// The handles of those who have yet to enrol.
     pub(crate) reserved: Vec<String>,
+    /// The same for those whose last device had ended. A restore may have undone that.
+    pub(crate) vacated: Vec<String>,
     /// All who are kept, but the user.
     pub(crate) others: Vec<Person>,
     /// The handles of all who are kept, and of the rest.
     pub(crate) people: Vec<String>,
     pub(crate) left_out: Vec<String>,
-}
-
-impl Inheritance {
-    /// What fills the new group. Members take its first commit for the restart's own, so there must be one.
-    pub(in crate::group) fn intents(&self) -> impl Iterator<Item = Intent> {
-        let devices = Vec::from_iter(self.seated.iter().map(|it| it.device));
-        let intents = [
-            (devices.is_empty() && self.reserved.is_empty()).then_some(Intent::Rotate),
-            (!devices.is_empty()).then_some(Intent::Add(devices)),
-            (!self.reserved.is_empty()).then(|| Intent::AddPeople(self.reserved.clone())),
-        ];
-        intents.into_iter().flatten()
-    }
 }
 
 impl Legacy<'_> {
@@ -64,11 +54,10 @@ impl Legacy<'_> {
             .filter(move |it| !self.removals.is_departing(it.device) && !is_ended(&it.device))
     }
 
-    /// A place that a revocation has emptied is not among them, as a restore may have undone that.
     fn reserved(&self) -> impl Iterator<Item = Peer> {
         let is_struck = |it: AccountId| self.removals.covers(&BTreeSet::new(), &[it].into());
         let places = self.roster.roll().vacancies();
-        places.filter(move |it| it.adder.is_some() && !is_struck(it.account)).map(Peer::absent)
+        places.filter(move |it| !is_struck(it.account)).map(Peer::absent)
     }
 
     /// What the new group is to have, if this permit is for the user to make it. It has nobody
@@ -123,12 +112,16 @@ impl Legacy<'_> {
             others.into_iter().map(|(account, person)| Person { account, person }).collect();
         let (reserved, mut seated): (Vec<_>, Vec<_>) = kept.into_iter().partition(Peer::is_absent);
         seated.retain(|it| it.device != cx.device.id);
-        let reserved = reserved.into_iter().map(|it| it.person).collect();
-        Some(Inheritance { policy, seated, reserved, others, people, left_out })
+        let is_new =
+            |it: &Peer| roster.roll().place(it.account).is_some_and(|it| it.adder.is_some());
+        let (reserved, vacated): (Vec<_>, Vec<_>) = reserved.into_iter().partition(is_new);
+        let [reserved, vacated] =
+            [reserved, vacated].map(|it| it.into_iter().map(|it| it.person).collect());
+        Some(Inheritance { policy, seated, reserved, vacated, others, people, left_out })
     }
 
     /// The members of a group that continues this one from this epoch who may not belong there. Those
-    /// who came later than this device were added on purpose.
+    /// who came after its first commit were added on purpose.
     pub(crate) fn suspects_in(
         &self,
         (successor, epoch): (&Legacy, u64),
@@ -137,23 +130,25 @@ impl Legacy<'_> {
     ) -> Vec<(Peer, Suspicion)> {
         let (old, new) = (self.roster, successor.roster);
         let since = |device| new.member(device).map(|it| it.since().0);
-        let own_since = since(cx.id).unwrap_or(0);
+        let is_carried =
+            |peer: &Peer| new.roll().place(peer.account).is_some_and(|it| it.since <= 1);
         let judge = |peer: Peer| {
-            let came = since(peer.device).or(new.roll().place(peer.account).map(|it| it.since))?;
             let is_out = !old.contains(peer.device) || self.removals.is_departing(peer.device);
-            let why = if came > own_since || peer.account == cx.identity.account() {
+            let why = if !is_carried(&peer) || peer.account == cx.identity.account() {
                 None
             } else if !old.roll().contains(peer.account) {
                 Some(Suspicion::RemovedPerson)
             } else {
                 // A later commit may have seated a new device of somebody who belongs.
-                (came == 1 && !peer.is_absent() && is_out).then_some(Suspicion::RemovedDevice)
+                (since(peer.device) == Some(1) && is_out).then_some(Suspicion::RemovedDevice)
             };
             Some((peer, why?))
         };
         // A founder who had read further may know of additions that this device has missed.
         let everyone = (epoch <= old.epoch()).then(|| new.everyone()).into_iter().flatten();
         let mut suspects = Vec::from_iter(everyone.filter_map(judge));
+        // A second restart answers nothing.
+        suspects.extend(self.suspects.iter().filter(|it| is_carried(&it.0)).cloned());
         if !old.policy().may_restart(founder.account) && founder.account != cx.identity.account() {
             suspects.push((founder.clone(), Suspicion::NoAdmin));
         }
@@ -163,6 +158,11 @@ impl Legacy<'_> {
     /// The devices and the people whose removal is queued.
     pub(crate) fn leavers(&self) -> (Vec<DeviceId>, Vec<String>) {
         self.intents.leavers()
+    }
+
+    /// Whether the user has yet to confirm whoever made the group.
+    pub(crate) fn doubts_founder(&self) -> bool {
+        self.suspects.iter().any(|it| it.1 == Suspicion::NoAdmin)
     }
 
     pub(crate) fn has_place(&self, person: AccountId) -> bool {

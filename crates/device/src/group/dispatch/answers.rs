@@ -264,6 +264,12 @@ impl Group {
     }
 
     pub(crate) fn handle_found(&mut self, found: &Found, cx: &mut Scope) {
+        let unadded =
+            self.seats.continuation.unadded.as_ref().zip(self.claims.person_asked(found.id));
+        if let Some((_, person)) = unadded.filter(|(it, person)| it.bars(person, found, cx)) {
+            let why = format!("{person} may have another account now, or a device that had gone");
+            return self.answers().handle_refusal(found.id, Reason::Forbidden.because(why), cx);
+        }
         self.answers().handle_found(found, cx);
     }
 
@@ -274,14 +280,10 @@ impl Group {
 
     pub(crate) fn is_inquiring(&self, id: u64) -> bool {
         self.checks.is_inquiring(id)
-            || self.seats.continuation.unadded.iter().any(|it| it.is_inquiring(id))
     }
 
     pub(crate) fn handle_attested(&mut self, found: &Found, cx: &mut Scope) {
-        match self.seats.continuation.unadded.as_mut().filter(|it| it.is_inquiring(found.id)) {
-            Some(unadded) => unadded.handle_attested(found, cx),
-            None => self.checks.handle_attested(found, cx),
-        }
+        self.checks.handle_attested(found, cx);
     }
 
     pub(crate) fn handle_collect(&mut self, epoch: u64) {

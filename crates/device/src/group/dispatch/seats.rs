@@ -517,7 +517,11 @@ impl Group {
     pub(crate) fn has_gone_since(&self, epoch: u64) -> bool {
         let was_continued = self.seats.restart.as_ref().is_some_and(|it| it.done.is_some());
         let has_ended = self.is_over() && self.seats.past().ended > Some(epoch);
-        let has_declined = matches!(self.consent, Consent::Withdrawn { .. });
+        // If the old log had it, whoever had read further has added her again since.
+        let was_logged = self.seats.restart.as_ref().is_some_and(|it| it.may_have_left)
+            && self.seats.past().ended < Some(epoch);
+        let has_declined =
+            matches!(self.consent, Consent::Withdrawn { confirmed: false, .. }) && !was_logged;
         !was_continued && (has_ended || has_declined || self.intents.has_leave())
     }
 
@@ -556,7 +560,8 @@ impl Group {
     }
 
     pub(crate) fn legacy(&self) -> Option<Legacy<'_>> {
-        Some(Legacy { roster: self.roster()?, removals: &self.removals, intents: &self.intents })
+        let (roster, suspects) = (self.roster()?, self.seats.suspects.members());
+        Some(Legacy { roster, removals: &self.removals, intents: &self.intents, suspects })
     }
 
     /// Whether the user has asked for a restart.

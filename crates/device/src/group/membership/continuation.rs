@@ -7,7 +7,6 @@ use super::unadded::Unadded;
 use crate::base::peer::Person;
 use crate::context::Scope;
 use crate::store::Part;
-use crate::trust::roster::Roster;
 
 /// It has an origin if another device made the group, and otherwise may have people to add.
 #[derive(Default)]
@@ -31,26 +30,31 @@ impl Continuation {
         cx.touch(Part::Origin);
     }
 
-    /// This device has just founded the group, and is adding these people.
-    pub(in crate::group) fn expect(&mut self, people: Vec<Person>, cx: &mut Scope) {
-        self.unadded = Some(Box::new(Unadded::new(people)));
+    /// This device has just founded the group, and is adding these people, some of them by name.
+    pub(in crate::group) fn expect(
+        &mut self,
+        people: Vec<Person>,
+        by_name: &[String],
+        cx: &mut Scope,
+    ) {
+        self.unadded = Some(Box::new(Unadded::new(people, by_name.iter().cloned().collect())));
         cx.touch(Part::Unadded);
     }
 
     /// Whether it may yet add somebody for that.
     pub(in crate::group) fn is_pending(&self) -> bool {
-        self.unadded.as_ref().is_some_and(|it| it.is_pending())
+        self.unadded.as_ref().is_some_and(|it| it.is_pending)
     }
 
-    /// See [`Unadded::advance`].
-    pub(in crate::group) fn advance(&mut self, roster: &Roster, cx: &mut Scope) -> Vec<String> {
-        let people = self.unadded.as_mut().map(|it| it.advance(roster, cx));
-        self.unadded.take_if(|it| it.is_empty()).inspect(|_| cx.touch(Part::Unadded));
-        people.unwrap_or_default()
+    /// The restart's additions have ended.
+    pub(in crate::group) fn finish(&mut self, cx: &mut Scope) {
+        self.unadded.iter_mut().for_each(|it| it.is_pending = false);
+        self.unadded.take_if(|it| it.is_empty());
+        cx.touch(Part::Unadded);
     }
 
     /// Forgets whom it could not add, once it has stopped trying.
     pub(crate) fn dismiss_unadded(&mut self, cx: &mut Scope) {
-        self.unadded.take_if(|it| !it.is_pending()).inspect(|_| cx.touch(Part::Unadded));
+        self.unadded.take_if(|it| !it.is_pending).inspect(|_| cx.touch(Part::Unadded));
     }
 }

@@ -33,6 +33,9 @@ pub(crate) struct Restart {
     pub(crate) named: Option<Named>,
     #[serde(skip)]
     pub(crate) has_claimant: bool,
+    /// Whether the lost log may have had the leave that the device has just made without it.
+    #[serde(skip)]
+    pub(in crate::group) may_have_left: bool,
     /// The report that they have yet to answer.
     #[serde(skip)]
     pub(in crate::group) report: Option<Report>,

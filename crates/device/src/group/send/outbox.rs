@@ -129,10 +129,6 @@ impl Outbox {
         self.counters.copied_through = self.counters.last_id;
     }
 
-    pub(in crate::group) fn forget_copies(&mut self) {
-        self.counters.copied_through = 0;
-    }
-
     /// Whether another copy of the device may have sent the first pending message.
     pub(in crate::group) fn is_copied(&self) -> bool {
         self.first().is_some_and(|id| self.is_shared(id))

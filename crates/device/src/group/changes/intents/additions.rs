@@ -43,6 +43,27 @@ impl Intents {
         }
     }
 
+    /// Has the first intent, if that is an addition, add these people too.
+    pub(in crate::group) fn add_to_first(&mut self, people: Vec<String>, cx: &mut Scope) {
+        if let Some(intent) = self.pending.first_mut()
+            && let IntentKind::Add(entrants) = &mut intent.aim
+        {
+            entrants.people.extend(people);
+            cx.touch(Part::Intent(intent.id));
+        }
+    }
+
+    /// What that addition calls these devices.
+    pub(in crate::group) fn owners_in_first(
+        &self,
+        devices: impl Iterator<Item = DeviceId>,
+    ) -> Vec<String> {
+        match self.pending.first().map(|it| &it.aim) {
+            Some(IntentKind::Add(entrants)) => devices.map(|it| entrants.name_of(&it)).collect(),
+            _ => Vec::new(),
+        }
+    }
+
     /// A key package has said whose a device is.
     pub(in crate::group) fn learn_owner(&mut self, device: DeviceId, person: &str, cx: &mut Scope) {
         for intent in &mut self.pending {

@@ -5,6 +5,11 @@ use crate::context::Scope;
 use crate::store::Part;
 
 impl Outbox {
+    /// The group is frozen, and its messages are to be sent again in the next.
+    pub(in crate::group) fn forget_copies(&mut self) {
+        self.counters.copied_through = 0;
+    }
+
     pub(in crate::group) fn is_unused(&self) -> bool {
         self.counters.last_id == 0 && self.counters.taken == 0
     }
