@@ -450,6 +450,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [YR2: A revocation whose signer the backup lacks stays lost](bugs/yr2-a-revocation-whose-signer-is-lost-stays-lost.md)
 - [WO2: A restart loses the order of succession](bugs/wo2-a-restart-loses-the-order-of-succession.md)
 - [WO1: A 0.2.0 phone's first direct message can fail after the upgrade](bugs/wo1-an-old-phones-offline-direct-message-fails.md)
+- [VR4: `disappear` and `--once` keys are lost when a handle is invited again](bugs/vr4-disappear-is-lost-for-a-handle-that-is-invited-again.md)
+- [VR8: Under `hawser start`, leaps of under three days add up](bugs/vr8-leaps-of-under-three-days-add-up-under-start.md)
 
 ### Fixed
 
@@ -1503,3 +1505,9 @@ Each says whether a fix has been tried since `414cbc76`.
 - [ZG3: Unread messages of an ended conversation do not follow a link](bugs/zg3-unread-messages-of-an-ended-conversation-do-not-follow.md)
 - [ZG4: A linked device's first `read --follow` omits what is unread](bugs/zg4-a-first-follow-omits-what-is-unread.md)
 - [KA17: A captured relay could end a direct conversation by replaying a lifted block](bugs/ka17-a-captured-relay-can-end-a-direct-conversation-by.md)
+- [VR1: A member who was added late to a restarted group removed its newcomers](bugs/vr1-a-late-member-removed-a-restarted-groups-newcomers.md)
+- [VR2: An old decline or leave undid a later addition at a restart](bugs/vr2-an-old-decline-undid-a-later-addition.md)
+- [VR3: A restart added by name somebody who had gone, past the hold of those who saw her go](bugs/vr3-a-restart-added-a-leaver-past-the-hold.md)
+- [VR5: A second restore of one backup lost an absent member's settings](bugs/vr5-a-second-restore-lost-an-absent-members-settings.md)
+- [VR6: A second restart ended the hold on a removed person](bugs/vr6-a-second-restart-ended-a-hold.md)
+- [VR7: A restart dropped whoever was between phones](bugs/vr7-a-restart-dropped-whoever-was-between-phones.md)

@@ -8,7 +8,7 @@ Found by: the review of what the guides admitted at `598afa08`.
 
 **Cause.** A restart adds devices, and not people, so that it seats no device that had left or been removed.
 
-**Fix.** Once that addition has ended, the restarter looks up whoever is still missing. She is added by name, or her place is reserved, if the handle is still that account's and it has no valid device from before the restore. Adding by name at once was rejected: it seats a device that had gone, or a stranger who has been given a lost handle.
+**Fix.** When a device cannot be added, the restarter looks up its owner before the first commit ([VR3](vr3-a-restart-added-a-leaver-past-the-hold.md)). She is added by name, or her place is reserved, if the handle is still that account's and it has no valid device from before the restore. Adding by name at once was rejected: it seats a device that had gone, or a stranger who has been given a lost handle.
 
 **Still added by hand,** and named by `restart`: somebody who has blocked the restarter, who has an older device that was not in the group, or whose change of phones the restarter had not read. Nobody can name one who joined unknown to the restarter, as the relays' word must seat nobody.
 
