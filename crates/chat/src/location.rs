@@ -18,8 +18,8 @@ use memchr::memmem;
 
 /// Only so many of each signature are followed up, which bounds the time that any file can take.
 const SIGNATURES: usize = 256;
-/// Parts of the names by which XMP, and a PNG's text, give a place.
-const PLACE_NAMES: [&str; 5] = [":GPS", ":Gps", ":City", "Location", "Latitude"];
+/// How the names by which XMP, and a PNG's text, give a place begin, after their namespace.
+const PLACE_NAMES: [&str; 5] = [":GPS", ":Gps", ":City", ":Location", ":Latitude"];
 /// IPTC's datasets for a city, a sublocation, a province, a country and a location's name.
 const IPTC_PLACES: [u8; 5] = [90, 92, 95, 101, 27];
 
@@ -40,8 +40,10 @@ fn is_media(file: &[u8]) -> bool {
         |at: usize, signature: &[u8]| file.get(at..).is_some_and(|it| it.starts_with(signature));
     let starts: [&[u8]; 5] =
         [b"\xff\xd8\xff", b"\x89PNG", b"GIF8", b"FUJIFILMCCD", b"\0\0\0\x0cJXL "];
+    let first_box = file.first_chunk().map(|it| u32::from_be_bytes(*it) as usize);
     starts.iter().chain(&exif::SIGNATURES).any(|it| has(0, it))
-        || [b"ftyp", b"moov", b"mdat", b"wide"].iter().any(|it| has(4, *it))
+        || ([b"ftyp", b"moov", b"mdat", b"wide"].iter().any(|it| has(4, *it))
+            && first_box.is_some_and(|size| size <= file.len()))
         || (has(0, b"RIFF") && has(8, b"WEBP"))
 }
 
@@ -89,17 +91,24 @@ fn clear_png(file: &Bytes) -> Option<Bytes> {
         exif::clear(&mut contents);
         *chunk = PngChunk::new(chunk.kind(), contents.into());
     }
-    (png != original).then(|| png.encoder().bytes())
+    let trailer = file.get(original.len()..).unwrap_or_default();
+    (png != original).then(|| [&png.encoder().bytes()[..], trailer].concat().into())
 }
 
 /// Metadata that is compressed, or written in hexadecimal, is not read to find out.
 fn may_name_a_place(chunk: &PngChunk) -> bool {
     let (kind, text) = (&chunk.kind(), chunk.contents());
-    let is_opaque = match text.strip_prefix(b"XML:com.adobe.xmp\0") {
-        Some(rest) => kind == b"zTXt" || rest.starts_with(&[1]),
-        None => text.strip_prefix(b"Raw profile type ").is_some_and(|it| !it.starts_with(b"ic")),
-    };
-    matches!(kind, b"tEXt" | b"zTXt" | b"iTXt") && (is_opaque || names_a_place(text))
+    if !matches!(kind, b"tEXt" | b"zTXt" | b"iTXt") {
+        return false;
+    }
+    let keyword = text.split(|it| *it == 0).next().unwrap_or_default();
+    if let Some(rest) = text.strip_prefix(b"XML:com.adobe.xmp\0") {
+        kind == b"zTXt" || rest.starts_with(&[1]) || names_a_place(rest)
+    } else if let Some(profile) = keyword.strip_prefix(b"Raw profile type ") {
+        !profile.starts_with(b"ic")
+    } else {
+        names_a_place(&[b":", keyword].concat())
+    }
 }
 
 /// Turns each packet that names a place into the white space with which XMP is padded.

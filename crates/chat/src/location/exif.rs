@@ -42,10 +42,21 @@ impl Tiff<'_> {
             };
             directory = self.offset(self.entries(directory)?.find(is_pointer)? + 8)?;
         }
-        let entries = Vec::from_iter(self.entries(directory)?.take(GPS_ENTRIES));
-        let end = directory + 2 + entries.len() * ENTRY_BYTES + 4;
+        let count = self.number(directory, 2).filter(|it| *it <= GPS_ENTRIES)?;
+        let entries = Vec::from_iter(self.entries(directory)?.filter(|it| self.is_gps_entry(*it)));
+        // An editor may have copied the pointer without its directory, so that it points into pixels.
+        if 2 * entries.len() <= count {
+            return None;
+        }
+        let end = directory + 2 + count * ENTRY_BYTES + 4;
         let values = entries.into_iter().filter_map(|entry| self.value(entry));
         Some(values.chain(std::iter::once(directory..end.min(self.0.len()))).collect())
+    }
+
+    fn is_gps_entry(&self, entry: usize) -> bool {
+        matches!(self.number(entry, 2), Some(..32))
+            && matches!(self.number(entry + 2, 2), Some(1..=12))
+            && matches!(self.number(entry + 4, 4), Some(..VALUE_BYTES))
     }
 
     fn iptc_ranges(&self) -> Option<Vec<Range<usize>>> {

@@ -38,6 +38,12 @@ fn photo(has_place: bool) -> Vec<u8> {
     jpeg(&segment(markers::APP1, &[b"Exif\0\0", &tiff(false, has_place)]))
 }
 
+fn png(chunks: impl IntoIterator<Item = (&'static [u8; 4], Vec<u8>)>) -> Vec<u8> {
+    let chunks = chunks.into_iter().chain([(b"IEND", Vec::new())]);
+    let chunks = chunks.flat_map(|(kind, it)| PngChunk::new(*kind, it.into()).encoder().bytes());
+    b"\x89PNG\r\n\x1a\n".iter().copied().chain(chunks).collect()
+}
+
 fn boxed(name: &[u8; 4], parts: &[&[u8]]) -> Vec<u8> {
     let body = parts.concat();
     [&(body.len() as u32 + 8).to_be_bytes()[..], name, &body].concat()
@@ -110,11 +116,7 @@ fn so_does_a_tiff() {
 fn a_png_loses_its_place_and_keeps_sound_checksums() {
     assert_cleared(|has_place| {
         let text = has_place.then(|| (b"zTXt", b"Raw profile type exif\0\0 compressed".to_vec()));
-        let chunks =
-            text.into_iter().chain([(b"eXIf", tiff(true, has_place)), (b"IEND", Vec::new())]);
-        let chunks =
-            chunks.flat_map(|(kind, it)| PngChunk::new(*kind, it.into()).encoder().bytes());
-        b"\x89PNG\r\n\x1a\n".iter().copied().chain(chunks).collect()
+        png(text.into_iter().chain([(b"eXIf", tiff(true, has_place))]))
     });
 }
 
@@ -134,4 +136,39 @@ fn a_damaged_file_keeps_its_length() {
             assert_eq!(without_location(damaged.into()).len(), file.len());
         }
     }
+}
+
+/// Bug VP5.
+#[test]
+fn a_file_that_only_looks_like_a_movie_is_unchanged() {
+    let archive = [b"sitewide/gate.jpg", &photo(true)[..]].concat();
+    assert_eq!(without_location(archive.clone().into()), archive);
+}
+
+/// Bug VP5.
+#[test]
+fn a_stale_pointer_to_a_location_costs_no_pixels() {
+    for pixels in [&[0x80][..], &[0, 3], &[0, 0, 0, 9]] {
+        let file = [&tiff(false, true)[..38], &pixels.repeat(1000)].concat();
+        assert_eq!(without_location(file.clone().into()), file);
+    }
+}
+
+/// Bug VP5.
+#[test]
+fn a_caption_or_a_drawing_may_speak_of_a_location() {
+    let caption = b"<rdf:RDF><dc:title>Location of the crack</dc:title></rdf:RDF>";
+    let drawing = png([(b"tEXt", b"mxfile\0Location".to_vec())]);
+    for file in [jpeg(&segment(markers::APP1, &[caption])), drawing] {
+        assert_eq!(without_location(file.clone().into()), file);
+    }
+}
+
+/// Bug VP5.
+#[test]
+fn a_png_keeps_what_follows_its_end() {
+    assert_cleared(|has_place| {
+        let text = has_place.then(|| (b"tEXt", [b"exif:GPSLatitude\0", &PLACE[..]].concat()));
+        [png(text), b"more".to_vec()].concat()
+    });
 }
