@@ -408,12 +408,14 @@ Each says whether a fix has been tried since `414cbc76`.
 - [KA23: After several restores, a cluster can wait until disks are emptied by hand](bugs/ka23-after-several-restores-a-cluster-can-wait-until-disks.md)
 - [KA24: After a power cut, a phone whose date is a day fast is refused until the operator answers](bugs/ka24-after-a-power-cut-a-phone-whose-date-is.md)
 - [KA25: A direct conversation whose only seated device is lost waits until that is revoked](bugs/ka25-a-direct-conversation-whose-only-seated-device-is-lost.md)
+- [VP9: A message that waits as `blocked` holds up a link](bugs/vp9-a-blocked-message-holds-up-a-link.md)
 - [KA27: No storm among 24,000 has drained](bugs/ka27-no-storm-among-24000-has-drained.md)
 - [KA28: A rolling upgrade has stalled sends for 5 s](bugs/ka28-a-rolling-upgrade-has-stalled-sends-for-5-s.md)
 - [KA29: A sleeping phone can miss a push if its relay fails, and pushes cover only 4,096 groups](bugs/ka29-a-sleeping-phone-can-miss-a-push-if-its.md)
 - [KA34: An unopened request names its carrier, so `decline --from` can pick the wrong one](bugs/ka34-an-unopened-request-names-its-carrier-so-decline-from.md)
 - [KA38, XF10: A member cannot delete her own message where only admins post](bugs/ka38-a-member-cannot-delete-her-own-message-where-only.md)
 - [KA5: A stolen phone can plant made-up history on its owner's other devices](bugs/ka5-a-phone-that-is-later-revoked-can-plant-made.md)
+- [VP1, VP2, VP3, VP4, VP8: A restored phone is not always corrected](bugs/vp1-a-restored-phone-is-not-always-corrected.md)
 - [KA6: Old images of the relays whose clocks went back too can start a second cluster](bugs/ka6-old-images-of-the-relays-whose-clocks-went-back.md)
 - [XB10: After one tab takes over from another, both offer the same unsent words](bugs/xb10-after-one-tab-takes-over-from-another-both-offer.md)
 - [XB11: Erasing a browser that has a message queued in a frozen group gives the wrong reason](bugs/xb11-erasing-a-browser-that-has-a-message-queued-in.md)

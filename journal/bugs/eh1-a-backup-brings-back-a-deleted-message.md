@@ -10,6 +10,6 @@ Found by: [the design of earlier history](../decisions/earlier-history.md#deleti
 
 **Fix.** [The phone asks each group](../decisions/a-restored-phone-asks-its-groups.md), and authors and admins answer. A deleted message is erased, and a notice takes an edited one's place.
 
-**What is left.** The old words are shown until one of those connects, which must be within the retention period. Nobody answers for a change that her device read before it had this release, or for a group that the new phone is not in.
+**What is left.** The old words are shown until one of those connects, which must be within the retention period. Nobody answers for a change that her device read before it had this release, or for a group that the new phone is not in. [VP1](vp1-a-restored-phone-is-not-always-corrected.md) has five more cases that are open.
 
 **Test.** `a_backup_does_not_bring_back_what_was_deleted_while_only_the_lost_phone_could_know`, the tests of `siblings::rechecks`, `a_correction_takes_old_words_and_a_later_copy_brings_the_new` on both stores, and `audit/bugs/device/eh1_xf4_a_backup_brings_back_old_words.py`.
