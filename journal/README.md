@@ -454,6 +454,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [WO1: A 0.2.0 phone's first direct message can fail after the upgrade](bugs/wo1-an-old-phones-offline-direct-message-fails.md)
 - [VR4: `disappear` and `--once` keys are lost when a handle is invited again](bugs/vr4-disappear-is-lost-for-a-handle-that-is-invited-again.md)
 - [VR8: Under `hawser start`, leaps of under three days add up](bugs/vr8-leaps-of-under-three-days-add-up-under-start.md)
+- [VP6: Some formats keep their location](bugs/vp6-some-formats-keep-their-location.md)
+- [VP7: A repeat across the upgrade calls a saved photo unsent](bugs/vp7-a-repeat-across-the-upgrade-calls-a-photo-unsent.md)
 
 ### Fixed
 
@@ -1513,3 +1515,4 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VR5: A second restore of one backup lost an absent member's settings](bugs/vr5-a-second-restore-lost-an-absent-members-settings.md)
 - [VR6: A second restart ended the hold on a removed person](bugs/vr6-a-second-restart-ended-a-hold.md)
 - [VR7: A restart dropped whoever was between phones](bugs/vr7-a-restart-dropped-whoever-was-between-phones.md)
+- [VP5: `attach` damaged files that had no location](bugs/vp5-attach-damaged-files-that-had-no-location.md)
