@@ -38,6 +38,6 @@ One more optimised run of the busy case had not ended in 90 s. A set-up of 24,50
 None of these was built.
 
 - **A lease that grows with the holder's additions.** Any member could then hold up a group's key changes for as long as it claimed to need, and 8,000 on 3G do need minutes.
-- **Batches for a restart.** Members who came in the first could write before the others were back. And a member checks only those who came with it for people whom a restore has brought back, so a later batch would escape that. A founder's addition of devices to a group of one has no rival, and stays one commit.
+- **Batches for a restart.** Members who came in the first could write before the others were back. And a member checks only those who came with it for people whom a restore has brought back, so a later batch would escape that. So a restart, which has no rival, stays one commit, as does any founder's addition of devices by id.
 - **Letting the adder's later messages go between batches.** The aim for this work was that they wait for one batch at most. But a message can be read only by its epoch's members, so one that went after the first of eight batches would silently miss the people in the other seven.
   The guides promise that a message waits for every addition that its sender asked for before it, and both cannot hold. We kept the promise. Her removals, her short additions, her other groups and everybody else's messages do not wait for the list.

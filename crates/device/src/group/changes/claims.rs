@@ -57,8 +57,8 @@ pub(in crate::group) struct Claims {
     /// Whether the open questions have been put on this connection.
     sent: bool,
     pub(in crate::group) batch_size: BatchSize,
-    /// Whether this is the founder's addition of devices to a group that has nobody else. It is one commit,
-    /// which has no rival: a restarted group's members must not write before all are back, and they
+    /// Whether this is a restart, or a founder's addition of devices by id, as 0.2.0 queued one. It is one commit:
+    /// a restarted group's members must not write before all are back, and they
     /// check only those who came with them.
     is_founding: bool,
     pub(in crate::group) repeat: RetryTimer,
@@ -66,14 +66,21 @@ pub(in crate::group) struct Claims {
 
 impl Claims {
     /// Asks for what the intents lack.
-    pub(in crate::group) fn advance(&mut self, intents: &Intents, roster: &Roster, cx: &mut Scope) {
+    pub(in crate::group) fn advance(
+        &mut self,
+        intents: &Intents,
+        roster: &Roster,
+        is_restart: bool,
+        cx: &mut Scope,
+    ) {
         if intents.additions().next().is_none() {
             *self = Self::default();
             return;
         }
         self.batch_size.begin(cx.device.link.has_slow_link);
-        self.is_founding = roster.public().member_count() == 1
-            && intents.additions().any(|it| it.named().is_empty());
+        self.is_founding = is_restart
+            || (roster.public().member_count() == 1
+                && intents.additions().any(|it| it.named().is_empty()));
         if self.is_busy() && self.sent {
             return cx.device.arm(&mut self.repeat);
         }
@@ -185,6 +192,15 @@ impl Claims {
     /// Forgets the denials that no addition waits on, so that they do not refuse a later one.
     pub(in crate::group) fn forget_denials(&mut self, intents: &Intents) {
         self.denied.retain(|device, _| intents.additions().any(|it| it.devices.contains(device)));
+    }
+
+    pub(in crate::group) fn denied(&self) -> impl Iterator<Item = DeviceId> {
+        self.denied.keys().copied()
+    }
+
+    /// Whose devices the Lookup with this id asks for.
+    pub(in crate::group) fn person_asked(&self, id: u64) -> Option<&str> {
+        if let Question::Devices(person) = self.open.get(&id)? { Some(person) } else { None }
     }
 
     pub(super) fn is_denied(&self, device: &DeviceId) -> bool {
