@@ -1,11 +1,14 @@
 //! A long addition is committed in batches, and keeps what each has done.
 
 use hawser_device::{Change, GroupEvent, Intent, IntentId, Outcome, Via};
-use hawser_protocol::GroupId;
-use hawser_protocol::wire::{Policy, Reason, request::Kind};
+use hawser_protocol::restart::Fact;
+use hawser_protocol::wire::{
+    Frozen, Policy, Reason, RestartPermit, Subject, frozen::State, notice, request::Kind,
+};
+use hawser_protocol::{About, GroupId};
 
 use crate::roll::{invite, remove};
-use crate::world::World;
+use crate::world::{World, account};
 
 /// Phones 0 to 3 are in a group. So many more people have enrolled, and are offline.
 fn with_crowd(count: usize) -> (World, GroupId, Vec<String>) {
@@ -163,11 +166,39 @@ fn a_batch_that_is_refused_for_good_ends_the_addition_and_names_all_who_are_left
     assert_eq!(world.view(1, group).member_count(), 36);
 }
 
-/// A restart relies on this.
+/// Release 0.2.0 queued a restart in this way.
 #[test]
 fn a_founder_adds_a_list_of_devices_in_one_commit() {
     let (mut world, _, _) = with_crowd(300);
     let group = world.phones[0].device.create_group("hall", Policy::open(), world.now_ms).unwrap();
     let devices = (1..304).map(|phone| world.id(phone)).collect();
     assert_eq!(world.grant(0, group, Intent::Add(devices)), Outcome::Done { epoch: 1 });
+}
+
+/// Members check only a restart's first commit for people who had been removed.
+#[test]
+fn a_restart_is_one_commit_even_if_it_adds_everybody_by_name() {
+    let (mut world, old) = World::with_group(1);
+    let people = Vec::from_iter((0..80).map(|number| format!("docker{number}")));
+    people.iter().for_each(|person| _ = invite(&mut world, person, 1));
+    world.grant(0, old, Intent::AddPeople(people.clone()));
+    let successor = old.successor(account("p0"), 1, &mut world.rng);
+    let facts = people.iter().map(|it| Fact::Reserved(account(it)).code()).collect();
+    let frozen = move |state| Frozen { group: old, state: Some(state), ..Frozen::default() };
+    world.tamper = Box::new(move |_, it| match &it.kind {
+        Some(notice::Kind::Head(head)) if head.group == old => {
+            let about = About { group: old, ..About::subject(Subject::Follow) };
+            vec![about.refuse(Reason::RolledBack.because("the group is lost"))]
+        }
+        _ => vec![it],
+    });
+    world.lag_ms = 160;
+    world.crash(0);
+    world.run(60_000);
+    world.phones[0].device.restart_group(old, world.now_ms).unwrap();
+    let permit = RestartPermit { successor, facts, ..RestartPermit::default() };
+    world.tell(0, frozen(State::Permit(permit)));
+    world.run(30_000);
+    let view = world.view(0, successor);
+    assert_eq!((view.epoch(), view.awaited().len()), (Some(1), 80));
 }
