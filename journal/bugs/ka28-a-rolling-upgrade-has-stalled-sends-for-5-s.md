@@ -2,15 +2,20 @@
 
 Bug: KA28
 
-Found by: the review of the journal at `598afa08`. What follows is of that commit.
+Found by: the review of the journal at `598afa08`.
 
-Open: A rolling upgrade has stalled sends for 5 s.
+Open: A rolling upgrade has once stalled sends for 5 s, on a busy machine.
 
-- **What.** A rolling upgrade once stalled sends for 5.0 s, against a promise of 3. Seven steps of 34 were over. A node that is rolled back as the upgrade is finished exits
-- **Harm.** Broken promise
-- **Recorded in.** `decisions/rolling-upgrades.md:24,46`
-- **Evidence.** One later run had 995 ms. The miss is not explained
+**How it showed.** One run of `audit/promises/rolling_upgrade.py` stalled sends for 5.0 s, against a promise of 3, with 7 of 34 steps over that. Its machine had a load average of up to 109 on 32 cores. The miss is not explained.
 
-**Fix.** None has been tried.
+**What has been tried.**
 
-**Test.** `audit/promises/rolling_upgrade.sh`, in `make promises`. `verdict.py` puts down to this bug only stalls of under 5.1 s.
+| Run | Longest stall |
+|---|---|
+| A later run of that script | 995 ms |
+| Two runs of [a real upgrade from `598afa08`](../../audit/bugs/pilot/rolling_upgrade_from_598afa08.py), with nine relays, three edges, a kill and a rollback, and 114,585 sends | 1.7 s |
+| The first seed again, beside a control that took no step, at a load average of 197 | Both stalled for over a minute, and failed the checkers. The control's load generator was itself 31 s late at p99, and was an older build than the relays. So this shows nothing about upgrades |
+
+**Next.** Run that seed and that control on an idle machine, and then with the processor shared out. Nothing has been changed.
+
+**Test.** That script, which has not shown it again. So none is expected to fail.
