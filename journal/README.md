@@ -1503,3 +1503,5 @@ Each says whether a fix has been tried since `414cbc76`.
 - [ZG3: Unread messages of an ended conversation do not follow a link](bugs/zg3-unread-messages-of-an-ended-conversation-do-not-follow.md)
 - [ZG4: A linked device's first `read --follow` omits what is unread](bugs/zg4-a-first-follow-omits-what-is-unread.md)
 - [KA17: A captured relay could end a direct conversation by replaying a lifted block](bugs/ka17-a-captured-relay-can-end-a-direct-conversation-by.md)
+- [VO3: An interrupted `init` lost its edges](bugs/vo3-an-interrupted-init-lost-its-edges.md)
+- [VO4: A repeated `finish-upgrade` left no note](bugs/vo4-a-repeated-finish-upgrade-left-no-note.md)

@@ -35,7 +35,10 @@ pub(super) fn finish(console: &Console) -> Result<()> {
         }
         console.pause()?;
     }
-    if is_raised && let Err(error) = console.directory.set_finished_version(version) {
+    // An earlier run may have raised it, and been interrupted.
+    if version > console.directory.finished_version()
+        && let Err(error) = console.directory.set_finished_version(version)
+    {
         eprintln!("Warning: {error}.");
     }
     let text = match is_raised {

@@ -103,6 +103,15 @@ impl Directory {
     ) -> Result<Vec<PathBuf>, DirectoryError> {
         let _lock = lock(&self.path)?;
         check_plans(&self.federation, self.edges(), edges)?;
+        self.equip_edges(edges, lifetime)
+    }
+
+    /// The same for plans that have been checked, under the caller's lock.
+    pub(super) fn equip_edges(
+        &self,
+        edges: &[EdgePlan],
+        lifetime: Option<Duration>,
+    ) -> Result<Vec<PathBuf>, DirectoryError> {
         let equip = |edge: &EdgePlan| {
             let config = self.edge_folder(&edge.name).join("edge.toml");
             self.issue_edge(&edge.name, lifetime.unwrap_or(directory::LIFETIME))?;

@@ -101,9 +101,9 @@ fn make(
         write(&config.with_file_name(founding::FILE), founding::TEXT, PUBLIC)?;
     }
     directory.publish()?;
+    let edge_configs = directory.equip_edges(edges, None)?;
     mark(fs::remove_dir)?;
     drop(lock);
-    let edge_configs = directory.certify_edges(edges, None)?;
     Ok(Founded { federation: directory.federation, authority, configs, edge_configs })
 }
 
