@@ -1516,3 +1516,5 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VR6: A second restart ended the hold on a removed person](bugs/vr6-a-second-restart-ended-a-hold.md)
 - [VR7: A restart dropped whoever was between phones](bugs/vr7-a-restart-dropped-whoever-was-between-phones.md)
 - [VP5: `attach` damaged files that had no location](bugs/vp5-attach-damaged-files-that-had-no-location.md)
+- [VO3: An interrupted `init` lost its edges](bugs/vo3-an-interrupted-init-lost-its-edges.md)
+- [VO4: A repeated `finish-upgrade` left no note](bugs/vo4-a-repeated-finish-upgrade-left-no-note.md)
