@@ -450,6 +450,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [YR2: A revocation whose signer the backup lacks stays lost](bugs/yr2-a-revocation-whose-signer-is-lost-stays-lost.md)
 - [WO2: A restart loses the order of succession](bugs/wo2-a-restart-loses-the-order-of-succession.md)
 - [WO1: A 0.2.0 phone's first direct message can fail after the upgrade](bugs/wo1-an-old-phones-offline-direct-message-fails.md)
+- [KA26: A relay that is starved of processor keeps its shards, and sheds its devices too slowly](bugs/ka26-a-relay-that-is-starved-of-processor-keeps-its.md)
 
 ### Fixed
 
@@ -1455,7 +1456,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [WO4: `admin status` said to finish an upgrade while an old edge forbade it](bugs/wo4-status-said-to-finish-while-an-old-edge-forbade-it.md)
 - [WO5: An emptied node opened a cluster that awaited a restore](bugs/wo5-an-emptied-node-opened-a-cluster-that-awaited-a-restore.md)
 - [N380: Leaders that had each lost some links left out every node](bugs/n380-leaders-with-cut-links-left-out-every-node.md)
-- [KA26: A relay that is starved of processor keeps its shards, and sheds its devices too slowly](bugs/ka26-a-relay-that-is-starved-of-processor-keeps-its.md)
 - [XP40: One shard's window collapsed, and its senders waited for 43 s](bugs/xp40-one-shards-window-collapsed.md)
 - [XP41: After one burst of loss, delay alone held the write limit under its floor](bugs/xp41-delay-held-the-write-limit-under-its-floor.md)
 - [XP42: An idle relay that was cut off reset dials, as if its link were full](bugs/xp42-an-idle-relay-reset-dials-as-if-its-link-were-full.md)

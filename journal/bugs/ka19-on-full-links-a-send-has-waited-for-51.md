@@ -21,6 +21,8 @@ Open: On full links, a send or a removal can wait for over 30 s behind its own d
 
 P2 is still broken, and P14 held. No read was pending after 30 s, so the wait was for the link to the devices. Most returning devices wrote in several of their groups, and [each must be read first](n436-full-relays-shut-out-senders.md), so precedence gained them little.
 
+KL4, in which messages were seen by nobody for 40 to 130 s at the peak, is probably not this. The senders that were followed in such a run were waiting for [one shard's window](xp40-one-shards-window-collapsed.md), or were [being refused](xp30-a-saturated-leader-keeps-its-shards.md).
+
 **Fix.** None has been tried for that.
 
 **Test.** `audit/bugs/peak/ka19_a_send_waits_on_full_links.py`, expected to fail.

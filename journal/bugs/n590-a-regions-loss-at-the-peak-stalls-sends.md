@@ -38,4 +38,10 @@ In the next run, with the changes above, both were 10.7 s. So the stall that rem
 **The figure may not be the move's at all.** It is the longest of 15 million waits, from the cut until the next fault 100 s later. That span has the region's return and a carrier's outage too.
 So reports now name that send, with its time and its device's dials, as `longest_send`.
 
+**With [XP30](xp30-a-saturated-leader-keeps-its-shards.md), [XP40](xp40-one-shards-window-collapsed.md) and [XP41](xp41-delay-held-the-write-limit-under-its-floor.md) fixed,** the longest send was 22 s after the region's cut, and 23 s after 19 relays were lost at 130 s. The first was not traced. The counters show three parts of the second.
+
+- Two relays won 11 and 7 of the orphaned shards, and refused up to 19,000 posts a second. They had shared most of those out 4 s later.
+- From 138 to 146 s requests waited up to 900 ms on several relays' threads, and records up to 2.8 s in the gateways, while the moved devices shook hands.
+- The last refusals were at about 151 s, and the slowest messages were seen at 152 to 158 s. A refused device then waited up to 6 s. That is now up to 3 s, which has not been measured.
+
 **Tests.** None shows the stall, which took 97 machines.

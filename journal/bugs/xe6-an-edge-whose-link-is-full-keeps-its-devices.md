@@ -4,7 +4,7 @@ Bug: XE6
 
 Found by: the independent test of edges at `598afa08`. What follows is of that commit.
 
-Open: An edge whose link is full sends most of its devices away, but the last few can wait for a minute.
+Open: An edge whose link is full sends its devices away, but is sent more whenever it has emptied. Some then wait for about 20 s.
 
 **Harm:** hang. **Takes:** an ordinary fault, or plain load: the link carries half of what the edge's devices need.
 
@@ -35,5 +35,8 @@ With the command line and a link of 500 kbit/s, one reader got nothing for 35 s,
 **Fix, in part.** The edge's delay now includes the wait of its Pings, unless the link is silent. In one run, which still counted silence, at 6 Mbit/s, on a busy machine, 500 of the 600 left within 10 s, and the edge dropped its relay once. But about 30 stayed, with the link still full and a delay of 400 ms, which is too little to count as slow. The p99 was 37 s, and the longest wait 58 s.
 
 The age of its oldest read was left out. An edge cannot tell its own full link from its relay's, and in a crowd it would give devices to the relay that has least room for them ([XP20](xp20-busy-edges-gave-their-devices-to-the-relays.md)).
+
+**A second part.** An edge's gateway that has at most 256 reads refers the devices whose page has not come in 3 s. A crowd is left alone. In one run at 6 Mbit/s, on a busy machine, the p99 was 13.6 s and the longest wait 22 s.
+The edge now empties within 15 s. But it then looks quick, and was refilled twice, to 244 and to 127 devices. A relay would have to remember how many devices an edge's link carried.
 
 **Test.** `audit/bugs/edges/xe6_an_edge_with_a_full_link_keeps_its_devices.py`, expected to fail.

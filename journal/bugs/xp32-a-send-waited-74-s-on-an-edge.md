@@ -10,6 +10,8 @@ Open: On a morning with the loss of a region, a send has waited for 74 s on an e
 
 **Cause.** Not traced. Its edge had idle cores and served other backlogs throughout. The device's own machine may have been late, as its part's phones were 6.9 s late to act at p99.
 
-**Fix.** None has been tried.
+Reading the path of a read through an edge showed nothing that loses one for longer than its reminder of 10 s.
 
-**Test.** There is none.
+**Fix.** None is known. If the device was waiting for a page on an edge with few reads, [it is now referred after 3 s](xe6-an-edge-whose-link-is-full-keeps-its-devices.md).
+
+**Test.** `audit/bugs/peak/xp32_a_send_waits_on_an_edge.py` plays that morning on one machine, where the wait has yet to be seen.

@@ -4,7 +4,7 @@ Bug: XP34
 
 Found by: [the worst morning on many machines](../runs/the-worst-morning-on-many-machines.md).
 
-Open: At Harborline's peak, a morning's backlogs fill one thread of every relay. With a region lost too, the cluster has collapsed and not recovered.
+Open: At Harborline's peak, one thread of every relay is over half full. A morning with a region lost too collapsed a recent build. The causes that were found are fixed, but that has not been run again at full size.
 
 **How it showed.** On forty relays with edges, the node's thread was 74% busy in the peak alone, and 87% once the morning began. After a region's power cut, 9 million of 30.5 million sends were never acknowledged.
 
