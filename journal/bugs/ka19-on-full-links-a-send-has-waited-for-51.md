@@ -4,7 +4,7 @@ Bug: KA19
 
 Found by: the review of the journal at `598afa08`. What follows is of that commit.
 
-Open: On full links, a send or a removal can wait for over 30 s behind its own device's backlogs.
+Open: On full links, a send or a removal can wait for over 20 s behind its own device's backlogs.
 
 - **What.** Full links break P2 and P14 on the final code. With 420 devices returning, a send waited 51 s and a removal 41 s. With the peers' traffic exempt, a send still took 54 s. It needs no surge and no lost region, so it is not PD3. N436 has left the README
 - **Harm.** Broken promise, delay
@@ -21,7 +21,9 @@ Open: On full links, a send or a removal can wait for over 30 s behind its own d
 
 P2 is still broken, and P14 held. No read was pending after 30 s, so the wait was for the link to the devices. Most returning devices wrote in several of their groups, and [each must be read first](n436-full-relays-shut-out-senders.md), so precedence gained them little.
 
-KL4, in which messages were seen by nobody for 40 to 130 s at the peak, is probably not this. The senders that were followed in such a run were waiting for [one shard's window](xp40-one-shards-window-collapsed.md), or were [being refused](xp30-a-saturated-leader-keeps-its-shards.md).
+KL4, in which messages were seen by nobody for 40 to 130 s at the peak, is probably not this. By the counters of a later run at the peak, its slow senders were waiting for [one shard's window](xp40-one-shards-window-collapsed.md), or were [being refused](xp30-a-saturated-leader-keeps-its-shards.md).
+
+Played once more with history to devices [paced](xp33-home-copies-are-not-paced.md), on a busy machine, a reply took 6.9 s at the median and 24 s at most, and a removal 19 s at most. P2 broke, by 20.3 s against 20.
 
 **Fix.** None has been tried for that.
 

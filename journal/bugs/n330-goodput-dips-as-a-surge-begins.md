@@ -35,5 +35,6 @@ The same start sets the p99 of `links 0.6 --seconds 5 --flooder`, whose test all
 - Three times the first window, until a commit is late. In three seeds of `links 3` the first two seconds had 65 to 68% either way, so it was removed. Those figures include [the round trip that confirms a leader](../decisions/a-majority-confirms-each-batch.md).
 - [Forwarding small entries from a full leader](n613-overload-misses-its-goals-with-some-seeds.md). **Kept.** The first two seconds of `links 3` had 78 to 86% in 19 seeds.
   Twice the least rate then gave 87 to 94% in eight. That was not kept, as it doubles what every shard may put on a thinner link.
+- [A fair rate for each shard](xp40-one-shards-window-collapsed.md) cannot help, as every shard was idle before the surge. The test still fails.
 
 **Test.** `a_surge_is_carried_at_nearly_the_full_rate_from_its_start` is expected to fail.

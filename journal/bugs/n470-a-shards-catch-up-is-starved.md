@@ -40,4 +40,6 @@ The slowing let one thin link cap the whole cluster ([HD1](hd1-one-thin-link-cap
 **Proof,** for a link that is slower than the log. The region's backlog then grows without bound, unless writes are slowed to that link's rate, which was HD1. Once a second region is lost, every majority needs this one, and a node acknowledges an entry only when it has all earlier ones, or a snapshot and its share of history.
 So the choice is between slower writes at all times and a wait after the second loss. For a link that is only about as fast as the log, as in the test, nothing is proved, and the attempts above are all that were made.
 
+Pacing history changes nothing here, as the scene is of the cluster alone. It still fails.
+
 **Tests.** `a_region_regains_its_votes_though_its_way_in_is_too_thin_for_the_load`. `a_region_with_a_thin_way_in_regains_its_votes_whatever_the_seed` is expected to fail.

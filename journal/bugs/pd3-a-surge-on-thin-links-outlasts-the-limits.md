@@ -11,6 +11,8 @@ Open: If a region loses power during a surge of several times what the links bet
 **Cause.** The script is older than `hawser-load`'s limits on waiting. When it [first held](../runs/earlier-checks-of-the-promises.md), half of its deliveries took over 80 s, and a removal up to 49 s.
 It offers far more than the links carry, so messages must wait. Why changes wait so long was not traced.
 
+**With history paced,** and [no shard's window collapsing](xp40-one-shards-window-collapsed.md), the same seed stalled sends for 115 s, in one run on a busy machine. A removal took 44 s, and a rotation 59 s. Relays kept stalling until the end, so devices kept moving.
+
 **Not reached.** The limits stay as they are.
 
 **Test.** `surge.sh`. `verdict.py` puts down to this bug only that script's stalls of under 160 s, and its changes that took under 100 s.
