@@ -18,8 +18,6 @@ KNOWN = {
     r"slow-voter: P2: sends stalled for 2[0-2]\.\d+ s while": "N230",
     r"surge: P2: sends stalled for (1[0-5]|\d)\d\.\d+ s while": "PD3",
     r"surge: P14: group \d+: request .* waited for \d\d\.\d+ s with": "PD3",
-    # The limit is 3 s, and the longest stall on record is 5.0 s.
-    r"D120: no send stalls for over 3 s \[longest stall ([34]\d|50)\d\d ms": "KA28",
     r"steady-month: p99 latency has risen from \d+ ms to \d+ ms$": "N631",
 }
 

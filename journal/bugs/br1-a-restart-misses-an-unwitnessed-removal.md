@@ -4,6 +4,8 @@ Bug: BR1
 
 Found by: the independent test of backups at `1804ba25`.
 
+Open: A restart brings back somebody who was removed, if no device that saw it can connect and the restarter confirms her.
+
 **How it shows.** After the backup, Ben removes Eve. Every disk is lost, and Ben's phone is revoked before it connects. Ana, who never read the removal, restarts the group with Eve in it, and nothing warns her. The same goes for a leave, and for a removal by a device that enrolled after the backup.
 
 **Fix.** No device that can still connect may know of the removal, so no program can decide. A restart that lacks a witness, even one that is revoked or enrolled after the backup, now stops and names her. It goes on only once the restarter has been shown who would be seated, and has confirmed those people. See [the decision](../decisions/a-restart-waits-for-its-witnesses.md).

@@ -4,6 +4,8 @@ Bug: EH1, XF4
 
 Found by: [the design of earlier history](../decisions/earlier-history.md#deletions).
 
+Open: A restored backup shows deleted or outdated words until their author or an admin connects, and for good in a group that the new phone is not in.
+
 **How it showed.** Ana makes a backup. Ben deletes one message, and edits a gate code (XF4). Ana loses her only phone. Her new one restores the backup, and shows the deleted message, and the old code with no mark.
 
 **Cause.** The new phone has no key for those epochs, relays cannot tell a deletion from a message, and only her own devices were asked.

@@ -4,6 +4,8 @@ Bug: KA16
 
 Found by: the review of the journal at `598afa08`.
 
+Open: In a group that has been silent for 15 days, a relay that lies about the time at two visits can make a device miss messages, with a gap and no alarm.
+
 **How it showed.** A relay dropped a recent message, and said that 33 days had passed. The device showed an ordinary gap. So it did, with no lie about the time, if the group had been silent for 15 days.
 
 **Cause.** The alarm for that was deleted to close [JE2](je2-a-corrected-clock-accuses-the-relays.md). It had asked the nodes about a time by the device's own clock, which may have been fast.

@@ -4,6 +4,8 @@ Bug: KA4
 
 Found by: the review of the journal at `598afa08`.
 
+Open: The bindings do not tell a sender that a confirmed message passed a new phone by.
+
 **How it showed.** A confirmed message never reached a member's new phone if its sender was suspended, the group was full, or the phone's key package was bad. `send` said only that it was saved.
 
 **Cause.** The gate let a message through if its sender could not seat the phone, and told her nothing.

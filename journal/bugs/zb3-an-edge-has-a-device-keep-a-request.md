@@ -4,6 +4,8 @@ Bug: ZB3
 
 Found by: the independent test of the fix for [XG5](xg5-an-edges-key-acted-as-any-device.md). `598afa08` has it too.
 
+Open: By reading, a captured edge can still date back a seat or forge an offer, and so change how a person's answer to a request counts.
+
 **How it showed.** The edge showed her phone a list which said that she kept a stranger's group. The phone saved that as its consent, and later offered it to the relays as its own answer. That outlasted `revoke-edge`.
 
 **Cause.** An answer that a place is only kept had no signature, and was believed from an edge.

@@ -4,7 +4,7 @@ Bug: ZH6
 
 Found by: the independent test of the fixes to clocks and restarts.
 
-Open: On a clerk's other or next phone, a roster can make a twin of a group that was renamed, or that she is out of if its history has not come.
+Open: On a clerk's other or next phone, a roster can make a twin of a group that was renamed, or that she is out of if its history has not come. So can her own, if it was renamed before this release.
 
 **How it showed.** As XW1, but the second run is on a device that has run no roster.
 

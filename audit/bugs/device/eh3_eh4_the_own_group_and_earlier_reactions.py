@@ -31,6 +31,7 @@ def earlier_reactions(make):
     expect("EH4", "control: the reaction has its person", [it["person"] for it in new] == ["ben"], new)
     is_true = all(new[0][key] in (old[0][key], None) for key in ("account", "device"))
     expect("EH4", "its account and device are the true ones, or null", is_true, new)
+    expect("EH4", "they are the true ones", new == old, new)
 
 
 main(own_group, earlier_reactions)

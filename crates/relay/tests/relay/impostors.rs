@@ -28,9 +28,12 @@ fn hellos(who: &Identity, challenge: &Challenge) -> [Hello; 2] {
 impl Pair {
     /// Whether a request reaches the node. If not, its session must have been ended.
     fn passes(&mut self, from: Caller, command: Command) -> bool {
+        let is_sleep =
+            |it: &Command| matches!(it, Command::Request(_, it) if *it == Sleep {}.into());
+        assert!(!is_sleep(&command), "a forged Sleep would go unseen");
         let mut passed = self.command(command);
         // The relay says that by itself, as it ends the session of a device that uses push.
-        passed.retain(|it| !matches!(it, Command::Request(_, it) if *it == Sleep {}.into()));
+        passed.retain(|it| !is_sleep(it));
         let dismissals = Vec::from_iter(passed.is_empty().then_some(Update::Dismiss(from)));
         assert_eq!(self.exchange(), dismissals);
         if let [Command::Request(far, _)] = passed[..] {
