@@ -463,6 +463,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [KA4: A sender was not told when a confirmed message passed a new phone by](bugs/ka4-a-sender-is-not-told-when-a-confirmed-message.md)
 - [ZB3: A captured edge can have a device keep a stranger's request](bugs/zb3-an-edge-has-a-device-keep-a-request.md)
 - [BR1: A restart brings back somebody whose removal no connected device saw](bugs/br1-a-restart-misses-an-unwitnessed-removal.md)
+- [XP3: Reads starved the log on the slowest voter](bugs/xp3-reads-starve-the-log-on-the-slowest-voter.md)
 
 ### Fixed
 
@@ -1368,7 +1369,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XE2: A device that hears chatter stays on a link that carries nothing up](bugs/xe2-a-device-stays-on-a-link-that-carries-nothing-up.md)
 - [XL5: A command ends before its many groups are offered](bugs/xl5-a-command-ends-before-its-groups-are-offered.md)
 - [XP1: A crowd of readers collapsed a sound cluster](bugs/xp1-a-crowd-of-readers-collapses-a-sound-cluster.md)
-- [XP3: Reads starved the log on the slowest voter](bugs/xp3-reads-starve-the-log-on-the-slowest-voter.md)
 - [XP7, XA5: A sound log is called corrupt after every kill, and a dead peer is warned of for ever](bugs/xp7-a-sound-log-is-called-corrupt-after-every-kill.md)
 - [XP8: A relay that served much history could read none](bugs/xp8-a-relay-that-served-much-history-could-read-none.md)
 - [XP9: A send's small read waited behind the backlogs of open groups](bugs/xp9-a-sends-small-read-waited-behind-open-backlogs.md)
