@@ -25,6 +25,10 @@ invitationRefused: boolean,
  */
 revoked: boolean,
 /**
+ * Or because they know nothing of it, as when they were restored from an earlier backup.
+ */
+forgotten: boolean,
+/**
  * Whether it is to be erased once the relays have revoked it.
  */
 erasing: boolean,
@@ -51,7 +55,11 @@ historyRefusal: string | null,
 /**
  * Whether it can take a backup in.
  */
-canRestore: boolean, groups: Array<Summary>, displayName: string,
+canRestore: boolean, groups: Array<Summary>,
+/**
+ * The direct conversations that have been opened, and in which nothing has been sent.
+ */
+unstarted: Array<Summary>, displayName: string,
 /**
  * Why a new one was refused, until the user has dismissed that.
  */
@@ -89,7 +97,7 @@ storedBytes: number,
  */
 copiesBytes: number, limitBytes: number | null, };
 
-export type AwaitedGroup = { id: string,
+export type AwaitedGroup = { id: string, direct: boolean,
 /**
  * It may be unknown, and empty.
  */
@@ -180,6 +188,10 @@ restartWarning: string | null,
  */
 restart: string | null,
 /**
+ * Whether it has been restarted, so far without this device.
+ */
+leftOut: boolean,
+/**
  * The group that continues it.
  */
 successor: string | null,
@@ -206,7 +218,11 @@ keys: [number, number] | null,
 /**
  * The same for the records of its backlog.
  */
-backlog: [number, number] | null, last: Row | null, };
+backlog: [number, number] | null, last: Row | null,
+/**
+ * A message of its earlier history, if that is to stand for it in the list.
+ */
+earlier: Row | null, };
 
 export type GroupRequest = { from: string, account: string, paused: boolean,
 /**
@@ -241,7 +257,15 @@ leaving: boolean,
 /**
  * Set once the relays have that, or the device has been removed.
  */
-departed: boolean, read: number, lifetimeS: number, id: string,
+departed: boolean,
+/**
+ * Those whom this device's restart could not add, until the user has dismissed that.
+ */
+unadded: Array<string>,
+/**
+ * How many of its members' new devices could not be added before the user last wrote.
+ */
+passedBy: number, read: number, lifetimeS: number, id: string,
 /**
  * How it stands, if it is a direct conversation. Its name is then the other person's handle.
  */
@@ -287,6 +311,10 @@ restartWarning: string | null,
  */
 restart: string | null,
 /**
+ * Whether it has been restarted, so far without this device.
+ */
+leftOut: boolean,
+/**
  * The group that continues it.
  */
 successor: string | null,
@@ -313,7 +341,11 @@ keys: [number, number] | null,
 /**
  * The same for the records of its backlog.
  */
-backlog: [number, number] | null, last: Row | null, };
+backlog: [number, number] | null, last: Row | null,
+/**
+ * A message of its earlier history, if that is to stand for it in the list.
+ */
+earlier: Row | null, };
 
 /**
  * A stretch of a timeline.
@@ -369,7 +401,11 @@ direct: boolean,
 /**
  * Whether it shows an edit, deletion or reaction of the user's that is still queued.
  */
-changing: boolean, } & ({ "kind": "message" } & MessageRow | Notice);
+changing: boolean,
+/**
+ * Whether it is the [end of a seat](Item::is_restart) that went on in a restarted group.
+ */
+restart: boolean, } & ({ "kind": "message" } & MessageRow | Notice);
 
 /**
  * A message as it now reads.

@@ -109,10 +109,12 @@ impl Backup {
             self.writer.write(Vec::new());
             return Ok(Some(self.messages));
         };
+        let is_muted = store.preferences(group)?.muted;
         let undecided = queued_deletions(device.group(group));
         let packing = Packing { group, has_messages: true, undecided };
         let (mut parcel, rest) = outstanding.next(store, &packing)?;
-        if !parcel.is_empty() {
+        parcel.is_muted = is_muted;
+        if !parcel.is_empty() || is_muted {
             parcel.title = Some(siblings.intake().title(device, group));
             self.messages += parcel.count();
             self.writer.write(parcel.to_bytes());

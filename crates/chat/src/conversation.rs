@@ -13,7 +13,7 @@ mod timer;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use hawser_device::Peer;
+use hawser_device::{GroupView, Peer};
 use hawser_protocol::GroupId;
 pub use hawser_protocol::limits::EMOJI_BYTES;
 use hawser_protocol::text::search_key;
@@ -419,6 +419,11 @@ impl Item {
             (said.words, said.file) = (Words::Text(DISAPPEARING.into()), None);
         }
         item
+    }
+
+    /// Whether it is the end of the device's seat in this group, which was no removal but a restart.
+    pub fn is_restart(&self, group: GroupView) -> bool {
+        matches!(self.body, Body::Notice(Kind::Removed { epoch, by: None }) if group.was_continued_at(epoch))
     }
 
     /// As much of it as a line in a list can show.

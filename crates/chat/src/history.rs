@@ -23,7 +23,7 @@ use hawser_device::LoadError;
 use hawser_device::internal::encode;
 use hawser_protocol::GroupId;
 
-use crate::conversation::{self, Clock, Conversation, Item, Timer};
+use crate::conversation::{self, Body, Clock, Conversation, Item, Timer};
 use crate::preferences::Unread;
 use crate::timeline::{EARLIER, Entry, KEEP_NOTHING, Kind, Position};
 pub use earlier::HistoryStore;
@@ -363,6 +363,20 @@ impl History {
         summary.latest.as_deref().filter(|_| !summary.is_due(self.clock))
     }
 
+    /// The last message of a group's earlier history, if only changes of members have followed it. That
+    /// says more of the group than its [latest](Self::latest) item, which tells of this device's coming.
+    pub fn latest_earlier(&self, group: GroupId) -> Option<&Item> {
+        let summaries = || self.ids(group).iter().rev().map(|id| &self.summaries[id]);
+        let last = summaries().find(|it| it.first <= self.floor() || it.highest().is_some())?;
+        let is_news = !matches!(self.latest(group)?.body, Body::Notice(Kind::Epoch { .. }));
+        last.latest.as_deref().filter(|it| {
+            it.position <= self.floor()
+                && it.said().is_some()
+                && !is_news
+                && !last.is_due(self.clock)
+        })
+    }
+
     /// Up to `count` items around a position, or else the latest.
     pub fn stretch(
         &self,
@@ -523,7 +537,8 @@ impl History {
         let alike =
             earlier.map(|it| &self.summaries[it]).filter(|it| !is_own || it.first > self.floor());
         let before = alike.filter_map(Summary::highest).max();
-        let summary = Summary::of(group, &self.resident[&id], before, read, &self.me, is_last);
+        let has_latest = is_last || !is_own;
+        let summary = Summary::of(group, &self.resident[&id], before, read, &self.me, has_latest);
         let reminders = std::mem::take(self.reminders(id)).within(&self.resident[&id], &self.me);
         self.summaries.insert(id, Summary { reminders, bytes, ..summary });
         self.revised.insert(id);

@@ -405,6 +405,10 @@ impl Siblings {
         while self.find_stored_gaps(device, store, now_ms)? {}
         let outcome = self.intake.import(device, store, (parcel, Origin::Backup))?;
         self.is_changed |= outcome.is_changed;
+        if parcel.is_muted {
+            self.marks.restore_mute(parcel.group);
+            self.wake();
+        }
         if self.orders.pass_on(device, (parcel.group, None), &outcome, now_ms) {
             self.wake();
         }

@@ -246,6 +246,20 @@ impl Entry {
         Payload::parse(payload).is_some_and(|it| it.traits().lifetime_s > 0)
     }
 
+    /// Whether it only repeats, of a step in starting a direct conversation, why a message in the same
+    /// batch has failed. The user asked for no such step.
+    pub fn repeats_refusal(&self, batch: &[Entry]) -> bool {
+        let failures = || {
+            let of_group = batch.iter().filter(|it| it.group == self.group);
+            of_group.filter(|it| matches!(it.kind, Kind::Failed { .. })).filter_map(|it| it.ends)
+        };
+        self.group.is_direct()
+            && matches!(self.kind, Kind::Failed { .. })
+            && matches!(self.ends, Some(Operation::Creation | Operation::Intent(_)))
+            && failures().any(|it| it == Operation::Creation)
+            && failures().any(|it| matches!(it, Operation::Message(_)))
+    }
+
     /// The message, if it is one that another device sent.
     pub fn incoming(&self) -> Option<&Message> {
         match &self.kind {

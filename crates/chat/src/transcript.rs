@@ -31,7 +31,11 @@ pub struct Transcript {
     after: Option<Position>,
     lines: BTreeMap<Position, String>,
     messages: usize,
+    zone: Zone,
 }
+
+/// How many minutes the reader's clock is ahead of UTC at a time.
+pub type Zone = fn(u64) -> i32;
 
 impl Transcript {
     /// For all that the device has of a group, if it shows that.
@@ -40,7 +44,13 @@ impl Transcript {
         let title = siblings.seatless(device).remove(&group).map(|it| it.name);
         let name = line(title.as_deref().or(view.map(|it| it.name()))?);
         let (doomed, before) = (queued_deletions(view), Position::MAX);
-        Some(Self { group, name, doomed, before, after: None, lines: BTreeMap::new(), messages: 0 })
+        let (after, lines, messages) = Default::default();
+        Some(Self { group, name, doomed, before, after, lines, messages, zone: |_| 0 })
+    }
+
+    /// Has it give times in this zone, and not in UTC.
+    pub fn in_zone(self, zone: Zone) -> Self {
+        Self { zone, ..self }
     }
 
     /// Reads a page. Returns whether it is time to [finish](Self::finish).
@@ -60,7 +70,7 @@ impl Transcript {
             it.said().and_then(|it| it.record).is_some_and(|it| self.doomed.contains(&it))
         };
         let kept = items.iter().filter(|it| !is_doomed(it));
-        self.lines.extend(kept.filter_map(|it| Some((it.position, message(it)?))));
+        self.lines.extend(kept.filter_map(|it| Some((it.position, message(it, self.zone)?))));
         (self.before, self.messages) = (first, self.lines.len());
         Ok(false)
     }
@@ -84,11 +94,22 @@ fn gap(notice: &Line) -> Option<String> {
     Some(format!("# {}\n", line(&what)))
 }
 
-fn message(item: &Item) -> Option<String> {
+/// As RFC 3339 has it.
+fn time(time_ms: u64, zone: Zone) -> String {
+    let minutes = zone(time_ms.min(LATEST_MS));
+    let local_ms = time_ms.saturating_add_signed(i64::from(minutes) * 60_000).min(LATEST_MS);
+    let local = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(local_ms));
+    let (sign, ahead) = (if minutes < 0 { '-' } else { '+' }, minutes.unsigned_abs());
+    match ahead {
+        0 => local.to_string(),
+        _ => local.to_string().replace('Z', &format!("{sign}{:02}:{:02}", ahead / 60, ahead % 60)),
+    }
+}
+
+fn message(item: &Item, zone: Zone) -> Option<String> {
     let said = item.said().filter(|it| it.expires_ms.is_none())?;
     let words = Vec::from_iter(said.text()?.lines().map(line)).join(CONTINUATION);
-    let time = UNIX_EPOCH + Duration::from_millis(item.time_ms.min(LATEST_MS));
-    let mut head = humantime::format_rfc3339_seconds(time).to_string();
+    let mut head = time(item.time_ms, zone);
     head.extend(said.record.map(|it| format!(" #{it}")));
     head += &format!(" {}", line(&said.sender.person).replace(':', "\u{fffd}"));
     head.extend(said.reply_to.map(|it| format!(" (answering #{it})")));

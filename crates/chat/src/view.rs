@@ -35,6 +35,8 @@ pub struct Row {
     pub direct: bool,
     /// Whether it shows an edit, deletion or reaction of the user's that is still queued.
     pub changing: bool,
+    /// Whether it is the [end of a seat](Item::is_restart) that went on in a restarted group.
+    pub restart: bool,
     /// What.
     #[serde(flatten)]
     pub body: RowBody,
@@ -136,7 +138,7 @@ impl Row {
             ),
         };
         let Item { position, time_ms, .. } = *item;
-        Self { position, time_ms, direct: group.is_direct(), changing: false, body }
+        Self { position, time_ms, direct: group.is_direct(), changing: false, restart: false, body }
     }
 }
 

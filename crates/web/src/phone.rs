@@ -30,6 +30,8 @@ use crate::rows;
 
 /// How many of a group's latest epochs can be compared.
 const AGREEMENTS: usize = 64;
+/// How much of a message is quoted to say which has failed.
+const OPENING_CHARS: usize = 60;
 
 pub(crate) struct Phone {
     pub(crate) device: Device,
@@ -255,21 +257,16 @@ impl Phone {
             continuations.into_iter().for_each(|it| notes.preferences.continue_in(it));
             moves.into_iter().for_each(|(from, to)| self.note_move(from, to));
             self.changes.extend(self.siblings.take_change());
-            for entry in entries {
-                if let Kind::Failed { reason, .. }
-                | Kind::Partial { reason }
-                | Kind::Unknown { reason, .. } = &entry.kind
-                    && self.notes.erasing
-                {
-                    let name = self.device.group(entry.group).map_or("", |it| it.latest_name());
-                    self.notes.undone.push(format!("{name}: {reason}"));
+            for entry in entries.iter().filter(|it| !it.repeats_refusal(&entries)) {
+                if self.notes.erasing {
+                    self.notes.undone.extend(undone(&self.device, entry));
                 }
-                if self.notes.abandoned.admits(&self.device, &entry)
-                    && self.notes.deleted.admits(&entry)
+                if self.notes.abandoned.admits(&self.device, entry)
+                    && self.notes.deleted.admits(entry)
                 {
                     let position = self.history.push(entry.clone());
-                    self.note_entry(position, &entry);
-                    self.note_file(position, &entry);
+                    self.note_entry(position, entry);
+                    self.note_file(position, entry);
                 }
             }
             self.notes.abandoned.prune(&self.device);
@@ -428,6 +425,23 @@ impl Phone {
         }
         None
     }
+}
+
+/// What has failed and why, if an entry tells of that.
+fn undone(device: &Device, entry: &Entry) -> Option<String> {
+    let (reason, payload) = match &entry.kind {
+        Kind::Failed { reason, payload } | Kind::Unknown { reason, payload } => {
+            (reason, payload.as_deref().and_then(Payload::parse).unwrap_or_default())
+        }
+        Kind::Partial { reason } => (reason, Payload::default()),
+        _ => return None,
+    };
+    let name = device.group(entry.group).map_or("", |it| it.latest_name());
+    let words = payload.as_text().filter(|it| !it.is_empty()).map(String::from);
+    Some(match words.or_else(|| payload.as_file().map(|it| it.safe_name())) {
+        Some(words) => format!("“{words:.OPENING_CHARS$}”, in {name}: {reason}"),
+        None => format!("In {name}: {reason}"),
+    })
 }
 
 fn answer(ticket: String, result: Result<Value, String>) -> Value {

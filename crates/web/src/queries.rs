@@ -8,7 +8,8 @@ use hawser_client::history::{Missing, Search, Stretch};
 use hawser_client::timeline::Position;
 use hawser_client::view::{Enclosure, Notice, People, REACTIONS, RowBody, Rules};
 use hawser_client::{
-    Device, DirectState, GroupView, Status, Task, UnverifiedRejoin, agreement_code,
+    Device, DirectState, GroupView, HandleSet, RestartState, Status, Task, UnverifiedRejoin,
+    agreement_code,
 };
 use hawser_protocol::GroupId;
 use hawser_protocol::text::search_key;
@@ -39,10 +40,7 @@ pub(crate) fn overview(phone: &Phone) -> Result<Overview, Missing> {
     let seatless = phone.siblings.seatless(device).into_iter();
     let seatless = seatless.map(|(id, title)| Ok(seatless_summary(phone, id, title)));
     let mut groups = seated.chain(seatless).collect::<Result<Vec<_>, _>>()?;
-    groups.sort_by_key(|it| {
-        let is_new = [Status::Creating, Status::Joining].map(Status::name).contains(&it.status);
-        Reverse(it.last.as_ref().map_or(if is_new { u64::MAX } else { 0 }, |it| it.time_ms))
-    });
+    sort(&mut groups);
     let copies_bytes: u64 = phone.counted_copies().iter().map(|(_, bytes)| bytes).sum();
     Ok(Overview {
         person: device.person().into(),
@@ -57,6 +55,7 @@ pub(crate) fn overview(phone: &Phone) -> Result<Overview, Missing> {
         undone: phone.notes.undone.clone(),
         obstacle: device.own_revocation_obstacle().map(|it| it.detail),
         revoked: device.check_valid().is_err(),
+        forgotten: device.is_forgotten(),
         relays_full: phone.relays_full,
         notifying: phone.notes.notifying,
         push: rows::push(device, &phone.notes),
@@ -72,7 +71,22 @@ pub(crate) fn overview(phone: &Phone) -> Result<Overview, Missing> {
             limit_bytes: phone.notes.limit_bytes,
         },
         groups,
+        unstarted: device.unstarted().map(|it| summary(phone, it)).collect::<Result<_, _>>()?,
     })
+}
+
+/// The latest come first, but none before the group that continues it.
+fn sort(groups: &mut [Summary]) {
+    let time_ms = |it: &Summary| {
+        let is_new = [Status::Creating, Status::Joining].map(Status::name).contains(&it.status);
+        let shown = it.earlier.as_ref().or(it.last.as_ref());
+        shown.map_or(if is_new { u64::MAX } else { 0 }, |it| it.time_ms)
+    };
+    let times = BTreeMap::from_iter(groups.iter().map(|it| (it.id.clone(), time_ms(it))));
+    groups.sort_by_key(|it| {
+        let next_ms = it.successor.as_ref().and_then(|it| times.get(it).copied());
+        (Reverse(time_ms(it).min(next_ms.unwrap_or(u64::MAX))), it.successor.is_some())
+    });
 }
 
 /// Why the relays will not have the device until it or they are updated, or their operator has answered.
@@ -116,8 +130,9 @@ fn summary(phone: &Phone, group: GroupView) -> Result<Summary, Missing> {
         restart_plan: group.restart_plan().map(|it| (it.number, it.to_string())),
         restart_warning: group.restart_warning(),
         restart: group.restart().map(|it| it.to_string()),
+        left_out: group.restart() == Some(RestartState::WithoutSeat),
         successor: group.restart().and_then(|it| it.successor()).map(|it| it.to_string()),
-        next: next_group(&phone.device, group).map(|it| it.to_string()),
+        next: phone.device.next_group(group.id()).map(|it| it.to_string()),
         muted: preferences.muted,
         unread: unread.count,
         mentioned: phone.is_mentioned(group.id())?,
@@ -125,6 +140,10 @@ fn summary(phone: &Phone, group: GroupView) -> Result<Summary, Missing> {
         keys: phone.progress(group.id(), Task::Keys),
         backlog: phone.backlogs.get(&group.id()).copied(),
         last: phone.history.latest(group.id()).map(|item| rows::row(item, None, &queued, me)),
+        earlier: phone
+            .history
+            .latest_earlier(group.id())
+            .map(|it| rows::row(it, None, &queued, me)),
     })
 }
 
@@ -143,9 +162,10 @@ fn seatless_summary(phone: &Phone, id: GroupId, Title { name, peer, .. }: Title)
     }
 }
 
-fn next_group(device: &Device, group: GroupView) -> Option<GroupId> {
-    let next = device.group(group.has_ended().then(|| device.current_group(group.id()))?)?;
-    (!next.has_ended() && next.request().is_none()).then(|| next.id())
+/// Each of these groups whose draft belongs in another, with that one.
+pub(crate) fn onward(phone: &Phone, groups: &[String]) -> Value {
+    let next = |id: &String| phone.device.next_group(id.parse().ok()?);
+    groups.iter().filter_map(|id| Some(json!([id, next(id)?.to_string()]))).collect()
 }
 
 pub(crate) fn group(phone: &Phone, id: GroupId) -> Result<Option<Group>, Missing> {
@@ -172,6 +192,8 @@ pub(crate) fn group(phone: &Phone, id: GroupId) -> Result<Option<Group>, Missing
         removal_failed: group.has_failed_removal(),
         leaving: group.is_leaving(phone.device.id()),
         departed: has_left(&phone.device, group),
+        unadded: group.unadded(),
+        passed_by: group.passed_by(),
         read: phone.history.read_mark(preferences.read),
         lifetime_s: preferences.lifetime_s,
     }))
@@ -311,6 +333,19 @@ pub(crate) fn presence(phone: &Phone, group: GroupId, people: Vec<String>) -> Va
     let members = group.map(|it| it.handles()).unwrap_or_default();
     let (present, absent): (Vec<_>, _) = people.into_iter().partition(|it| members.contains(it));
     json!({ "present": present, "absent": absent })
+}
+
+/// Each of these names that is another spelling of a member's handle or of one of `handles`, with that.
+pub(crate) fn respell(
+    phone: &Phone,
+    people: &[String],
+    group: Option<GroupId>,
+    handles: Vec<String>,
+) -> Value {
+    let members = group.and_then(|it| phone.device.group(it)).into_iter().flat_map(GroupView::roll);
+    let known = HandleSet::from_iter(members.chain(handles));
+    let handle = |name: &String| known.get(name).filter(|it| it != name);
+    people.iter().filter_map(|name| Some(json!([name, handle(name)?]))).collect()
 }
 
 /// The ids of the groups whose names hold these words. A direct conversation also goes by the other

@@ -6,14 +6,15 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use hawser_client::Device;
 use hawser_client::conversation::{Body, Item};
+use hawser_client::{Device, GroupView};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
 
 /// One group's queued changes.
 pub(crate) struct Queued<'a> {
     pub(crate) group: GroupId,
+    pub(crate) view: Option<GroupView<'a>>,
     me: &'a str,
     /// In order, by the record of the message that they change.
     changes: BTreeMap<u64, Vec<Payload>>,
@@ -21,8 +22,9 @@ pub(crate) struct Queued<'a> {
 
 impl<'a> Queued<'a> {
     pub(crate) fn of(device: &'a Device, group: GroupId) -> Self {
-        let mut queued = Self { group, me: device.person(), changes: BTreeMap::new() };
-        let Some(group) = device.group(group) else { return queued };
+        let view = device.group(group);
+        let mut queued = Self { group, view, me: device.person(), changes: BTreeMap::new() };
+        let Some(group) = view else { return queued };
         let unsent = group.pending().filter(|(id, _)| group.means_to_send(*id));
         for change in unsent.filter_map(|(_, bytes)| Payload::parse(bytes)) {
             if let Some(target) = change.traits().target {

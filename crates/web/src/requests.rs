@@ -45,6 +45,14 @@ pub(crate) enum Request {
         group: String,
         people: Vec<String>,
     },
+    Respell {
+        people: Vec<String>,
+        group: Option<String>,
+        handles: Vec<String>,
+    },
+    Onward {
+        groups: Vec<String>,
+    },
     Search {
         words: String,
         limit: usize,
@@ -143,6 +151,9 @@ pub(crate) enum Request {
         group: String,
     },
     DismissFailure {
+        group: String,
+    },
+    DismissUnadded {
         group: String,
     },
     Leave {
@@ -296,17 +307,22 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
         Request::Codes { group, since } => queries::codes(phone, group.parse()?, since),
         Request::Members { group, filter, limit, also } => {
-            queries::members(phone, group.parse()?, &filter, &also.unwrap_or_default(), limit)
+            queries::members(phone, group.parse()?, bare(&filter), &also.unwrap_or_default(), limit)
         }
         Request::UnverifiedRejoin { group, limit } => {
             queries::unverified_rejoin(phone, group.parse()?, limit)
         }
         Request::Presence { group, people } => queries::presence(phone, group.parse()?, people),
+        Request::Respell { people, group, handles } => {
+            queries::respell(phone, &people, group.map(|it| it.parse()).transpose()?, handles)
+        }
+        Request::Onward { groups } => queries::onward(phone, &groups),
         Request::Search { words, limit, group } => {
             queries::search(phone, &words, group.map(|it| it.parse()).transpose()?, limit)?
         }
         Request::Mention { group, after } => {
-            phone.history.next_mention(group.parse()?, after)?.into()
+            let seen = phone.notes.mentions_seen.get(&group).copied().unwrap_or(0);
+            phone.history.next_mention(group.parse()?, after.max(seen))?.into()
         }
         Request::Locate { group, record } => {
             phone.history.message(group.parse()?, record)?.map(|it| it.position).into()
@@ -342,6 +358,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             group.into()
         }
         Request::Direct { person, account, generation } => {
+            let person = bare(&person).to_owned();
             let peer = match account {
                 Some(account) => Person { account: account.parse()?, person },
                 None => phone.device.known_person(&person).ok_or(Error::UnknownPerson)?,
@@ -397,6 +414,10 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
         Request::DismissFailure { group } => {
             phone.device.dismiss_failed_removal(group.parse()?);
+            Value::Null
+        }
+        Request::DismissUnadded { group } => {
+            phone.device.dismiss_unadded(group.parse()?, now_ms)?;
             Value::Null
         }
         Request::Leave { group } => {
@@ -559,7 +580,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
 
         Request::Lookup { person, prefix } => {
             phone.device.check_valid()?;
-            json!({ "ticket": phone.device.lookup(&person, prefix, now_ms).to_string() })
+            json!({ "ticket": phone.device.lookup(bare(&person), prefix, now_ms).to_string() })
         }
         Request::Fetch { group, position } => {
             phone.device.check_valid()?;
@@ -576,6 +597,11 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             json!({ "ticket": device })
         }
     })
+}
+
+/// A name without the sign that makes it a mention. No handle begins with that.
+fn bare(name: &str) -> &str {
+    name.strip_prefix(['@', '＠']).unwrap_or(name)
 }
 
 fn who(admins_only: bool) -> Who {

@@ -18,6 +18,7 @@ pub(crate) fn row(item: &Item, quoted: Option<&Item>, queued: &Queued, me: &str)
     let (item, quoted) = (queued.apply(item), quoted.map(|it| queued.apply(it)));
     Row {
         changing: matches!(item, Cow::Owned(_)),
+        restart: queued.view.is_some_and(|it| item.is_restart(it)),
         ..Row::of(queued.group, &item, quoted.as_deref(), me)
     }
 }
@@ -59,7 +60,11 @@ pub(crate) fn account(device: &Device, notes: &Notes) -> views::OwnAccount {
         name_refusal: notes.name_refusal.clone(),
         passed_over: device.is_passed_over() && !notes.knows_passed_over,
         awaited: awaited
-            .map(|it| views::AwaitedGroup { id: it.group.to_string(), adder: it.adder.clone() })
+            .map(|it| views::AwaitedGroup {
+                id: it.group.to_string(),
+                direct: it.group.is_direct(),
+                adder: it.adder.clone(),
+            })
             .collect(),
         devices: device.device_list().valid_devices().map(own).collect(),
         announcements: device.announcements().iter().map(announcement).collect(),

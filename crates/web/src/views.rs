@@ -24,6 +24,8 @@ pub(crate) struct Overview {
     pub(crate) invitation_refused: bool,
     /// Whether that is because it has been revoked or has expired.
     pub(crate) revoked: bool,
+    /// Or because they know nothing of it, as when they were restored from an earlier backup.
+    pub(crate) forgotten: bool,
     /// Whether it is to be erased once the relays have revoked it.
     pub(crate) erasing: bool,
     /// What was queued then, and has failed.
@@ -41,6 +43,8 @@ pub(crate) struct Overview {
     /// Whether it can take a backup in.
     pub(crate) can_restore: bool,
     pub(crate) groups: Vec<Summary>,
+    /// The direct conversations that have been opened, and in which nothing has been sent.
+    pub(crate) unstarted: Vec<Summary>,
     #[serde(flatten)]
     pub(crate) account: OwnAccount,
     #[serde(flatten)]
@@ -85,6 +89,7 @@ pub(crate) struct Stored {
 #[serde(rename_all = "camelCase")]
 pub(crate) struct AwaitedGroup {
     pub(crate) id: String,
+    pub(crate) direct: bool,
     /// It may be unknown, and empty.
     pub(crate) adder: String,
 }
@@ -172,6 +177,8 @@ pub(crate) struct Summary {
     pub(crate) restart_warning: Option<String>,
     /// How its restart stands.
     pub(crate) restart: Option<String>,
+    /// Whether it has been restarted, so far without this device.
+    pub(crate) left_out: bool,
     /// The group that continues it.
     pub(crate) successor: Option<String>,
     /// If it has ended: the group in which its conversation goes on, unless that is only a request.
@@ -190,6 +197,8 @@ pub(crate) struct Summary {
     /// The same for the records of its backlog.
     pub(crate) backlog: Option<(u64, u64)>,
     pub(crate) last: Option<Row>,
+    /// A message of its earlier history, if that is to stand for it in the list.
+    pub(crate) earlier: Option<Row>,
 }
 
 #[derive(Serialize)]
@@ -228,6 +237,10 @@ pub(crate) struct Group {
     pub(crate) leaving: bool,
     /// Set once the relays have that, or the device has been removed.
     pub(crate) departed: bool,
+    /// Those whom this device's restart could not add, until the user has dismissed that.
+    pub(crate) unadded: Vec<String>,
+    /// How many of its members' new devices could not be added before the user last wrote.
+    pub(crate) passed_by: usize,
     pub(crate) read: Position,
     pub(crate) lifetime_s: u32,
 }

@@ -18,6 +18,8 @@ use crate::conversation::{Item, Words};
 /// only those need a title.
 const UNTITLED: u8 = 1;
 const TITLED: u8 = 2;
+/// The same, for a muted conversation. Only a backup has these, as siblings share their mutes otherwise.
+const MUTED: u8 = 3;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Parcel {
@@ -27,6 +29,8 @@ pub(crate) struct Parcel {
     pub(crate) deletions: Vec<Deletion>,
     #[serde(skip)]
     pub(crate) title: Option<Title>,
+    #[serde(skip)]
+    pub(crate) is_muted: bool,
 }
 
 /// What a conversation is called, for a device that has no seat there.
@@ -82,22 +86,22 @@ pub(super) struct Written {
 
 impl Parcel {
     pub(crate) fn new(group: GroupId) -> Self {
-        Self { group, messages: Vec::new(), deletions: Vec::new(), title: None }
+        Self { group, messages: Vec::new(), deletions: Vec::new(), title: None, is_muted: false }
     }
 
     pub(crate) fn to_bytes(&self) -> Vec<u8> {
         match &self.title {
             None => encode(&(UNTITLED, self)),
-            Some(title) => encode(&(TITLED, self, title)),
+            Some(title) => encode(&(if self.is_muted { MUTED } else { TITLED }, self, title)),
         }
     }
 
     pub(crate) fn from_bytes(bytes: &[u8]) -> Option<Self> {
         match bytes.split_first()? {
             (&UNTITLED, rest) => decode(rest).ok(),
-            (&TITLED, rest) => {
+            (&form @ (TITLED | MUTED), rest) => {
                 let (parcel, title) = decode(rest).ok()?;
-                Some(Self { title: Some(title), ..parcel })
+                Some(Self { title: Some(title), is_muted: form == MUTED, ..parcel })
             }
             _ => None,
         }

@@ -25,7 +25,7 @@ pub(super) struct Summary {
     /// Its items up to here have been read.
     pub(super) read: Position,
     pub(super) unread: Unread,
-    /// Its last item, abridged, if it is its group's last segment.
+    /// Its last item, abridged, if it is its group's last segment or is of earlier history.
     pub(super) latest: Option<Box<Item>>,
     /// When something unshown next disappears. Release 0.1.0 [stored](super::stored) nothing from here on.
     pub(super) unshown_expiry_ms: Option<u64>,
@@ -45,7 +45,7 @@ impl Summary {
         before: Option<u64>,
         read: Position,
         me: &str,
-        is_last: bool,
+        has_latest: bool,
     ) -> Self {
         let items = segment.items();
         let last = &items[items.len() - 1];
@@ -64,7 +64,7 @@ impl Summary {
             age: None,
             read,
             unread: GroupPreferences { read, ..GroupPreferences::default() }.unread(segment, me),
-            latest: is_last.then(|| Box::new(last.preview())),
+            latest: has_latest.then(|| Box::new(last.preview())),
         };
         for record in items.iter().filter_map(|item| item.said()?.record) {
             match before.is_some_and(|before| record <= before) {

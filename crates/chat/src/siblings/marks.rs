@@ -171,6 +171,14 @@ impl Marks {
         self.hurry(true);
     }
 
+    /// Takes a backup's mute, which yields to any choice that she has made since.
+    pub(super) fn restore_mute(&mut self, group: GroupId) {
+        let it = self.groups.entry(group).or_default();
+        it.mark.mute = it.mark.mute.max(Mute { time_ms: UNDATED_MS, muted: true });
+        it.is_untold = true;
+        self.hurry(true);
+    }
+
     /// Takes each of the device's own entries. Returns whether a sibling has read it already.
     pub(super) fn note(&mut self, entry: &Entry) -> bool {
         if let Kind::Declined { .. } = entry.kind {

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use hawser_device::internal::disambiguate;
 use hawser_device::{
     Change, Device, Entered, Event, Failure, GapCause, GroupEvent, GroupView, MessageId, Outcome,
-    Peer, Person, Received, Via,
+    Peer, Person, Received, RestartState, Via,
 };
-use hawser_protocol::wire::Payload;
+use hawser_protocol::wire::{Payload, Reason};
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 
 use super::gaps::OpenGaps;
@@ -126,7 +126,11 @@ impl TimelineWriter {
                             payload,
                         }
                     }
-                    _ => Kind::Failed { reason: failure.to_string(), payload },
+                    _ => {
+                        let advice = advice(failure, payload.as_deref(), device.group(group));
+                        let reason = format!("{failure}{}", advice.unwrap_or_default());
+                        Kind::Failed { reason, payload }
+                    }
                 }
             }
             &GroupEvent::Entered(Entered {
@@ -305,6 +309,26 @@ impl TimelineWriter {
     fn peer(&self, device: DeviceId) -> Peer {
         let unknown = || Peer { device, account: AccountId::default(), person: device.to_string() };
         self.people.get(&device).cloned().unwrap_or_else(unknown)
+    }
+}
+
+/// What to do about a message that a restart has failed. An amendment's target is not in the new group.
+fn advice(
+    failure: &Failure,
+    payload: Option<&[u8]>,
+    group: Option<GroupView>,
+) -> Option<&'static str> {
+    let is_amendment =
+        payload.and_then(Payload::parse).is_some_and(|it| it.traits().target.is_some());
+    if is_amendment || !matches!(failure, Failure::Refused(it) if it.reason == Reason::RolledBack) {
+        return None;
+    }
+    match group?.restart()? {
+        RestartState::Done { .. } => Some("; send it again in the new one"),
+        RestartState::WithoutSeat => {
+            Some("; if this device is added, send it again in the new one")
+        }
+        _ => None,
     }
 }
 

@@ -200,7 +200,9 @@ impl Notice {
             Kind::Unconfirmed { strangers } => Self::Unconfirmed { strangers: strangers.clone() },
             Kind::Alarm { reason, .. } => {
                 let is_loss = *reason == hawser_device::RelayMisbehaviour::RolledBack.to_string();
-                Self::Alarm { reason: reason.clone(), is_loss }
+                let rest =
+                    is_loss.then_some(". Members who were away may never get its last messages");
+                Self::Alarm { reason: format!("{reason}{}", rest.unwrap_or_default()), is_loss }
             }
             Kind::Message(_)
             | Kind::Reapplied(_)

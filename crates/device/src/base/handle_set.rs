@@ -16,6 +16,11 @@ impl HandleSet {
         !self.is_empty() && self.0.contains_key(&fold_handle(person))
     }
 
+    /// The spelling that it has for this person.
+    pub fn get(&self, person: &str) -> Option<&str> {
+        self.0.get(&fold_handle(person)).map(String::as_str)
+    }
+
     /// Returns whether the person is new to it.
     pub fn insert(&mut self, person: String) -> bool {
         let before = self.len();

@@ -40,6 +40,12 @@ impl Device {
         self.ending().map_or(Ok(()), |it| Err(it.clone().into()))
     }
 
+    /// Whether the relays have turned it away as they know nothing of it, as when it is newer than the
+    /// backup that they were restored from. It is of no more use, unless they get back what they lost.
+    pub fn is_forgotten(&self) -> bool {
+        self.rejection().is_some_and(|it| it.reason == Reason::RolledBack)
+    }
+
     pub(super) fn ending(&self) -> Option<&Denial> {
         self.rejection().filter(|it| matches!(it.reason, Reason::Revoked | Reason::Expired))
     }

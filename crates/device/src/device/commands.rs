@@ -233,9 +233,11 @@ impl Device {
     }
 
     /// Tries a group that was [set aside](GroupView::is_set_aside) for trouble again at once.
+    /// Of a [frozen](GroupView::is_frozen) one, it asks whether that has been restarted without this device.
     pub fn retry_group(&mut self, group: GroupId, now_ms: u64) -> Result<(), CommandError> {
         self.command(group, now_ms, |group, _| {
             group.retry();
+            group.ask_after_restart();
             Ok(())
         })
     }

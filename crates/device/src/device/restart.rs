@@ -1,6 +1,9 @@
 //! Restarting frozen groups, and taking up another's restart.
 
+use std::collections::BTreeSet;
+
 use hawser_protocol::GroupId;
+use hawser_protocol::restart::Fact;
 use hawser_protocol::wire::frozen::{Awaiting, State};
 use hawser_protocol::wire::{Entry, Frozen, LastKnown, Lineage, RestartPermit};
 
@@ -8,6 +11,7 @@ use super::Device;
 use crate::base::consent::Consent;
 use crate::base::error::CommandError;
 use crate::base::event::GroupEvent;
+use crate::base::handle_set::HandleSet;
 use crate::base::label::Label;
 use crate::base::restart::RestartPlan;
 use crate::group::{Group, GroupView, Named, Origin};
@@ -132,7 +136,10 @@ impl Device {
         self.create_labelled(id, Label { name: &name, topic: &topic }, &heir.policy, now_ms)
             .ok()?;
         self.tell(id, |group, cx| group.inherit(&heir, cx));
-        self.tell(old, |group, cx| group.give_way(id, heir.left_out, cx));
+        self.tell(old, |group, cx| {
+            group.hand_on_removals(|_| false, cx);
+            group.give_way(id, heir.left_out, cx);
+        });
         Some(())
     }
 
@@ -253,6 +260,15 @@ impl Device {
         }
         // She may have asked for more since the device entered it.
         let (devices, people) = legacy.leavers();
+        let new = self.group(id)?;
+        let seated = BTreeSet::from_iter(devices.iter().copied().filter(|it| new.is_staying(*it)));
+        let handles = if people.is_empty() { HandleSet::default() } else { new.handles() };
+        let stays = |fact: Fact| match fact {
+            Fact::Seat(device) => seated.contains(&device),
+            Fact::Person(person) => handles.contains(person),
+            _ => false,
+        };
+        self.tell(old, |group, cx| group.hand_on_removals(stays, cx));
         self.tell(id, |group, cx| {
             group.cast_out(devices, people, cx);
             if !named.is_by_heir {

@@ -341,6 +341,12 @@ impl<'a> GroupView<'a> {
         self.group.seats.restart.as_ref()?.state()
     }
 
+    /// Whether the seat that ended before this epoch went on in a restarted group.
+    pub fn was_continued_at(&self, epoch: u64) -> bool {
+        self.group.seats.past().ended == Some(epoch)
+            && self.restart().is_some_and(|it| it.successor().is_some())
+    }
+
     /// The current epoch, while the device follows the group.
     pub fn epoch(&self) -> Option<u64> {
         self.group.roster().map(Roster::epoch)

@@ -339,6 +339,15 @@ fn reactions_edits_commits_and_ones_own_messages_wake_nobody() {
     assert_eq!(text(&mut world, group, "hello"), MESSAGE);
 }
 
+/// Bug YW1.
+#[test]
+#[should_panic(expected = "nobody is woken")]
+fn an_edit_that_adds_a_mention_wakes_that_person() {
+    let (mut world, group) = asleep();
+    say(&mut world, 0, group, Payload::edit(1, "@p1"));
+    assert_ne!(pushes(&mut world, 60_000, Accepted), NONE, "nobody is woken");
+}
+
 /// Bug VD7.
 #[test]
 fn the_last_of_seventy_people_who_are_mentioned_is_woken() {

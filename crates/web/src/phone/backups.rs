@@ -22,6 +22,11 @@ pub(crate) enum Job {
     Made(Vec<u8>),
 }
 
+/// The browser's, in which the page shows times.
+fn zone(time_ms: u64) -> i32 {
+    -js_sys::Date::new(&(time_ms as f64).into()).get_timezone_offset() as i32
+}
+
 impl Phone {
     pub(crate) fn begin_backup(&mut self, passphrase: &str, salt: Salt) -> Result<(), Error> {
         let backup = Backup::new(&self.device, &self.siblings, passphrase, salt)?;
@@ -31,7 +36,7 @@ impl Phone {
 
     pub(crate) fn begin_export(&mut self, group: GroupId) -> Result<(), Error> {
         let transcript = Transcript::new(&self.device, &self.siblings, group);
-        self.job = Some(Job::Export(transcript.ok_or(CommandError::UnknownGroup)?));
+        self.job = Some(Job::Export(transcript.ok_or(CommandError::UnknownGroup)?.in_zone(zone)));
         Ok(())
     }
 

@@ -14,6 +14,9 @@ impl Device {
     /// Why this device's [revocation](Self::revoke) of itself cannot be sent, if only the user can
     /// change that. It stays queued until it can, or is [called off](Self::call_off_own_revocation).
     pub fn own_revocation_obstacle(&self) -> Option<Denial> {
+        if self.is_forgotten() && self.is_revoking(self.id()) {
+            return self.rejection().cloned();
+        }
         if !self.cx.connected || !self.account.is_own_revocation_held || self.has_work() {
             return None;
         }

@@ -315,6 +315,10 @@ impl Group {
     /// The device has ended, so all that was waiting ends too. It will never read whether a message was logged.
     pub(crate) fn abandon_work(&mut self, ending: &Denial, cx: &mut Scope) {
         self.sent_ahead.end_before(u64::MAX, &mut self.outbox, cx);
+        if self.is_frozen() {
+            let why = "the relays have lost part of the group, so it was frozen";
+            self.fail_frozen_messages(Reason::RolledBack.because(why), cx);
+        }
         self.outbox.fail_all(&Failure::Unknown, &Failure::Unknown, cx);
         self.sent_ahead.forget_ended(&self.outbox, cx);
         self.intents.abandon(ending, cx);
@@ -453,10 +457,18 @@ impl Group {
         self.restart().ask(has_roll);
     }
 
+    /// Asks whether it has been restarted. The relays tell of that unasked only by offering a seat.
+    pub(crate) fn ask_after_restart(&mut self) {
+        let is_idle = |it: &Restart| it.report.is_none() && it.wanted.is_none();
+        if self.is_frozen() && self.seats.restart.as_deref().is_none_or(is_idle) {
+            self.report_last_known(false);
+        }
+    }
+
     pub(in crate::group) fn advance_restart(&mut self, cx: &mut Scope) {
         let answer = self.seats.restart.as_ref().and_then(|it| it.answer.as_ref());
         if answer == Some(&RestartState::WithoutSeat) && self.feed.is_rolled_back() {
-            self.fail_frozen_messages(cx);
+            self.fail_frozen_messages(restarted(), cx);
         }
         let Some(restart) = &mut self.seats.restart else { return };
         // A device that leaves gives up its roster, so it cannot wait to be asked for that.
@@ -521,10 +533,16 @@ impl Group {
         !was_continued && (has_ended || has_declined || self.intents.has_leave())
     }
 
+    /// Ends the queued removals, as this group is about to give way to one whose people `stay`.
+    pub(crate) fn hand_on_removals(&mut self, stays: impl Fn(Fact) -> bool, cx: &mut Scope) {
+        self.intents.hand_on_removals(stays, cx);
+    }
+
     /// The device is in the group that continues this one, which keeps only its history.
     pub(crate) fn give_way(&mut self, successor: GroupId, left_out: Vec<String>, cx: &mut Scope) {
         let epoch = self.roster().map_or(0, Roster::epoch).saturating_add(1);
-        self.fail_frozen_messages(cx);
+        self.fail_frozen_messages(restarted(), cx);
+        self.intents.abandon(&restarted(), cx);
         self.recovering().end(cx);
         self.note_removal(epoch, Unseating::Uncommitted, cx);
         self.close(epoch, &Failure::Unknown, cx);
@@ -542,16 +560,11 @@ impl Group {
         cx.touch(Part::Restart);
     }
 
-    fn fail_frozen_messages(&mut self, cx: &mut Scope) {
+    fn fail_frozen_messages(&mut self, why: Denial, cx: &mut Scope) {
         if self.outbox.first().is_some() {
-            let why = "the group was frozen and has been restarted; send it again in the new one";
             // Any program that is opened again may be a copy, but no copy has sent anything since the loss.
             self.outbox.forget_copies();
-            self.outbox.fail_all(
-                &Failure::Unknown,
-                &Failure::Refused(Reason::RolledBack.because(why)),
-                cx,
-            );
+            self.outbox.fail_all(&Failure::Unknown, &Failure::Refused(why), cx);
         }
     }
 
@@ -585,4 +598,8 @@ impl Group {
     pub(crate) fn restart(&mut self) -> &mut Restart {
         self.seats.restart.get_or_insert_default()
     }
+}
+
+fn restarted() -> Denial {
+    Reason::RolledBack.because("the group was frozen and has been restarted")
 }

@@ -297,7 +297,11 @@ impl Group {
         self.outbox.messages().filter_map(move |pending| {
             let class = pending.class(&device.uploads.clearance(group, pending.id));
             let Class::User(_) = class else { return None };
-            let own = permit(&facts, class).err().and_then(Blocked::wait);
+            let own = permit(&facts, class).err().and_then(Blocked::wait).map(|wait| match wait {
+                // The user has asked for no addition: that is how a direct conversation starts.
+                Wait::Addition if group.is_direct() && facts.is_offline => Wait::Offline,
+                wait => wait,
+            });
             earlier = earlier.into_iter().chain(own).min();
             Some((pending.id, earlier))
         })

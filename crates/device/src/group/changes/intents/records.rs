@@ -34,6 +34,24 @@ impl Intents {
         (devices, people)
     }
 
+    /// The group gives way to another. A removal is moot unless that has one of its targets.
+    pub(in crate::group) fn hand_on_removals(
+        &mut self,
+        stays: impl Fn(Fact) -> bool,
+        cx: &mut Scope,
+    ) {
+        let why =
+            "the group was frozen, so this has been asked for again in the one that continues it";
+        let judge = |intent: &mut Pending, _: &[Pending]| match &intent.aim {
+            IntentKind::Remove(leavers) if leavers.facts().any(&stays) => {
+                Some(Outcome::Refused(Reason::RolledBack.because(why)))
+            }
+            IntentKind::Remove(_) => Some(Outcome::Moot),
+            _ => None,
+        };
+        self.end_if(judge, cx);
+    }
+
     /// The codes of the facts that the queued removals are to end.
     pub(in crate::group) fn going(&self) -> impl Iterator<Item = u64> {
         self.going_facts().map(Fact::code)
