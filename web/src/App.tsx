@@ -6,12 +6,12 @@ import { usePush } from "./app/push";
 import { go, invitation, useInvitation, useRoute } from "./app/route";
 import { useSignal } from "./app/signal";
 import { today } from "./app/today";
-import { HOW_TO_UPDATE, sentence } from "./app/words";
+import { count, HOW_TO_UPDATE, sentence } from "./app/words";
 import { Chat } from "./chat/Chat";
 import { intents } from "./chat/intents";
 import { Awaited, SeekMention, SeekRecord } from "./chat/Seek";
 import type { Overview } from "./model";
-import { Confirm } from "./parts/Sheet";
+import { Confirm, Deliberate } from "./parts/Sheet";
 import { Empty, Splash } from "./parts/Splash";
 import { Toasts, toast } from "./parts/Toasts";
 import { Blocked } from "./screens/Blocked";
@@ -90,7 +90,8 @@ function Enrolled() {
     return () => void (document.title = "Hawser");
   }, [unread]);
   useEffect(() => {
-    if (!code || !me?.enrolled || me.rejection) return;
+    // Until a relay has answered, the device may be one that this invitation is to replace.
+    if (!code || !me?.enrolled || me.rejection || !me.relay) return;
     invitation.set(null);
     const other = `This browser is already ${me.person}’s. Open that invitation in another.`;
     const used = me.devices.find((it) => it.device === me.device)?.invitation;
@@ -104,9 +105,8 @@ function Enrolled() {
   if (!me) return <Splash busy title="Hawser" />;
   if (me.erasing) return <Erasing me={me} />;
   const startOver = () => start("erase");
-  if (me.enrolled && me.revoked && code) {
-    const text =
-      "It can no longer connect. To use that invitation in this browser, erase the old device first.";
+  if (me.enrolled && (me.revoked || me.forgotten) && code) {
+    const text = `It can no longer connect. To use that invitation in this browser, erase the old device first. To keep its messages, choose “Not now”, and ${me.revoked ? "back them up" : "export them"}.`;
     return (
       <Splash title={`This browser holds an old device of ${me.person}’s`} text={text}>
         <Confirm
@@ -178,11 +178,18 @@ function Erasing({ me }: { me: Overview }) {
     );
   }
   if (me.obstacle) {
+    const unsent = me.groups.reduce((sum, it) => sum + it.unsent, 0);
+    const more = `So it cannot be revoked${unsent ? `, or send its ${count(unsent, "queued message")}` : ""}.`;
     return (
-      <Splash title="Not erased" text={sentence(me.obstacle)}>
+      <Splash title="Not erased" text={`${sentence(me.obstacle)} ${me.forgotten ? more : ""}`}>
         <button className="primary" onClick={() => call("keepDevice", {}).catch(console.warn)}>
           Keep this device
         </button>
+        {me.forgotten && (
+          <Deliberate className="quiet danger" onClick={() => start("erase")}>
+            Erase it all the same
+          </Deliberate>
+        )}
       </Splash>
     );
   }

@@ -1,7 +1,7 @@
 // What the page, the worker and the Rust core (crates/web) say to each other.
 
 import type { AdminsOnly, Group, Listing, Member, Overview, People, Row, Stretch } from "./views";
-import type { Ratchet, Sealed } from "./wal";
+import type { Ratchet, Receipts, Sealed } from "./wal";
 
 export type * from "./views";
 
@@ -70,6 +70,14 @@ export interface Queries {
     _: In<{ limit: number }>,
   ): { number: number; strangers: { person: string; device: string }[]; total: number } | null;
   presence(_: In<{ people: string[] }>): { present: string[]; absent: string[] };
+  /** Each of these names that is another spelling of a member's handle or of one of `handles`. */
+  respell(_: {
+    people: string[];
+    group?: string;
+    handles: string[];
+  }): [name: string, handle: string][];
+  /** Each of these groups whose draft belongs in another. */
+  onward(_: { groups: string[] }): [from: string, to: string][];
   mention(_: In<{ after: number }>): number | null;
   /** The position of the message in a record. */
   locate(_: In<{ record: number }>): number | null;
@@ -131,6 +139,7 @@ export interface Commands {
   remove(_: In<{ people: string[] }>): void;
   prepareToSend(_: In): void;
   dismissFailure(_: In): void;
+  dismissUnadded(_: In): void;
   leave(_: In): void;
   clear(_: In): void;
   confirm(_: In<{ number: number }>): void;
@@ -212,7 +221,7 @@ export type News =
   | { news: "drafts"; drafts: Drafts }
   /** At a start, the worker asks for the write-ahead log, and then begins a new one. */
   | { news: "wantsLog" }
-  | { news: "newLog"; ratchet: Ratchet }
+  | { news: "newLog"; ratchet: Ratchet; receipts: Receipts }
   | { news: "standing"; standing: Standing };
 
 /**

@@ -27,6 +27,35 @@ export interface Ratchet {
   key: string;
 }
 
+/** Names a record. Each start of the worker begins another log. */
+export interface Place {
+  log: string;
+  number: number;
+}
+
+/** What became of a log: its records before `number` were saved, and these were found at the next start. */
+interface Receipt extends Place {
+  replayed: number[];
+}
+
+/** Those of the last few logs. They tell a tab that has lost the device which of its words another has had. */
+export interface Receipts {
+  /** The log that is being written. */
+  log: string;
+  earlier: Receipt[];
+}
+
+const RECEIPTS = 32;
+
+/** The receipts once a log has ended at this ratchet, and these records of it have been replayed. */
+export function nextReceipts(last: Receipts | null, number = 0, replayed: number[] = []): Receipts {
+  const earlier = last ? [...last.earlier, { log: last.log, number, replayed }] : [];
+  return { log: crypto.randomUUID(), earlier: earlier.slice(-RECEIPTS) };
+}
+
+export const isReceipted = ({ earlier }: Receipts, { log, number }: Place) =>
+  earlier.some((it) => it.log === log && (number < it.number || it.replayed.includes(number)));
+
 const KEY_BYTES = 32;
 /** A key seals one record and makes one key, so the nonces can be fixed. */
 const [SEALING, STEPPING] = [0, 1].map((byte) => new Uint8Array(12).fill(byte));
@@ -50,12 +79,13 @@ export function seal(ratchet: Ratchet, logged: Logged): string {
 }
 
 /** The records that have yet to be taken, in order. */
-export function openAll(ratchet: Ratchet, records: Sealed[]): Logged[] {
+export function openAll(ratchet: Ratchet, records: Sealed[]): (Logged & { number: number })[] {
   const inOrder = records.toSorted((one, two) => one.number - two.number);
   return inOrder.flatMap(({ number, hex }) => {
     ratchet = advance(ratchet, number);
     try {
-      return JSON.parse(new TextDecoder().decode(cipher(ratchet).decrypt(hexToBytes(hex))));
+      const json = new TextDecoder().decode(cipher(ratchet).decrypt(hexToBytes(hex)));
+      return { ...JSON.parse(json), number };
     } catch {
       // It has been taken, or is from before the last start.
       return [];

@@ -1,10 +1,11 @@
 // Settings and unsent words follow a conversation into its next group, and a person's phones share
 // only what one of them has shown. Each is tried on a slow link too.
 
+import { writeFileSync } from "node:fs";
 import { expect } from "@playwright/test";
+import { LINKS } from "./links";
 import { begin, box, button, GROUP } from "./pair";
-import { type Phone, test } from "./phone";
-import { Uplink } from "./uplink";
+import type { Phone } from "./phone";
 
 const mute = (who: Phone) => who.page.getByRole("switch", { name: /Mute/ });
 const badge = (who: Phone) => who.page.locator(".badge").last();
@@ -14,22 +15,7 @@ const file = (name: string) => ({
   buffer: Buffer.alloc(20_000, name),
 });
 
-for (const [link, bytesPerS] of [
-  ["a fast link", Infinity],
-  ["64 kbit/s", 8000],
-] as const) {
-  const slowed = test.extend<{ thin: () => Promise<Phone> }>({
-    thin: ({ phone }, use) =>
-      use(async () => {
-        const uplink = Object.assign(await new Uplink().start(), { bytesPerS });
-        const permissions = ["clipboard-read", "clipboard-write"];
-        const it = await phone({ proxy: uplink.proxy, permissions });
-        uplink.follow(it.page.context());
-        it.page.context().on("close", () => uplink.stop());
-        return it;
-      }),
-  });
-
+for (const [link, slowed] of LINKS) {
   // Bugs XT1 and XT3.
   slowed(
     `settings, drafts and failed words outlast an ending, on ${link}`,
@@ -113,6 +99,110 @@ for (const [link, bytesPerS] of [
       await tablet.visit(GROUP);
       await tablet.reads(["Morning", "Later"]);
       await expect(ada.page.locator(".badge")).toHaveCount(0);
+    },
+  );
+
+  // Bugs WW7, XT4, XT6 and XT8.
+  slowed(
+    `direct conversations keep their drafts, and are told of truly, on ${link}`,
+    async ({ harbor, thin }) => {
+      const { ada, eve } = await begin(harbor, await thin());
+      const [cleo, dan, sam] = await Promise.all(
+        ["cleo", "dan", "sam"].map((it) => harbor.member(it)),
+      );
+      const line = (name: string) => ada.page.getByRole("navigation").getByRole("link", { name });
+      const write = async (person: string, choice = person) => {
+        await ada.visit("Write to someone");
+        await ada.page.getByRole("searchbox", { name: "Find people" }).fill(person);
+        await ada.tap(choice);
+        await expect(ada.page.locator("main h1")).toHaveText(choice);
+      };
+      await eve(["add", GROUP, "cleo", "dan"]);
+      await ada.sees("cleo and dan joined");
+
+      await slowed.step("a draft is listed before anything has been sent", async () => {
+        await write("@cle", "cleo");
+        await box(ada).fill("About the rota");
+        await ada.visit();
+        await expect(line("cleo")).toContainText("Draft: About the rota");
+      });
+
+      await slowed.step(
+        "drafts outlast a power cut, which gives conversations other ids",
+        async () => {
+          await ada.offline(async () => {
+            await harbor.cutPower();
+            await dan(["block", "ada"]);
+            await write("eve");
+            await ada.say("On my way");
+            await ada.sees("Waiting for a connection");
+            await ada.page.getByLabel("Attach photos or files").setInputFiles(file("rota.bin"));
+            await ada.sees("rota.bin");
+            await box(ada).fill("A long account");
+            await write("dan");
+            await ada.say("Are you there?");
+            await ada.visit();
+          });
+          await expect.poll(() => eve(["groups"])).toHaveLength(2);
+          await expect(line("eve Direct")).not.toContainText("unsent");
+          await ada.page.reload();
+          await ada.visit("eve Direct");
+          await ada.reads(["On my way"]);
+          await expect(box(ada)).toHaveValue("A long account");
+          await ada.sees("rota.bin");
+          await write("cleo");
+          await expect(box(ada)).toHaveValue("About the rota");
+          await ada.tap("Send");
+          await ada.reads(["About the rota"]);
+          expect(await cleo(["search", "@ada", "rota"])).toHaveLength(1);
+        },
+      );
+
+      await slowed.step("a refused start fails once", async () => {
+        await ada.visit();
+        await expect(line("dan Ended")).toContainText(/Not sent: .*blocked/);
+        await ada.visit("dan Ended");
+        await ada.reads(["Are you there?"]);
+        await expect(ada.page.locator(".remark.alarm")).toHaveCount(0);
+      });
+
+      await slowed.step("endings are of conversations", async () => {
+        await ada.offline(async () => {
+          await sam(["send", "@ada", "Free prizes"]);
+          await sam(["leave", "@ada"]);
+          await ada.manage("cleo Direct");
+          for (const name of ["End conversation", "End it"]) await ada.tap(name);
+          await ada.sees("You are ending this conversation");
+        });
+        await ada.visit("sam Ended");
+        await ada.sees("This request has ended.");
+        await expect(button(ada, "Accept")).toHaveCount(0);
+      });
+
+      await slowed.step(
+        "a reply to what has gone, and a file that is too large, are put plainly",
+        async () => {
+          await ada.visit(GROUP);
+          const [{ record }] = await eve(["send", GROUP, "--disappear=5s", "Gate code"]);
+          await eve(["send", GROUP, `--reply-to=${record}`, "Note it"]);
+          await ada.sees("An earlier message that has disappeared");
+          writeFileSync(`${harbor.dir}/big.bin`, Buffer.alloc(26 << 20));
+          await ada.page
+            .getByLabel("Attach photos or files")
+            .setInputFiles(`${harbor.dir}/big.bin`);
+          await ada.glimpses("“big.bin” is larger");
+        },
+      );
+
+      await slowed.step("one that waits for its other person is no group", async () => {
+        const invitation = await harbor.invite("gus");
+        await eve(["send", "@gus", "Welcome", "--timeout=5s"]).catch((it) =>
+          expect(it.code).toBe(4),
+        );
+        const gus = await (await thin()).join(invitation);
+        await gus.sees("Waiting to join 1 conversation");
+        await gus.sees("A conversation from eve");
+      });
     },
   );
 }

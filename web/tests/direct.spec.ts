@@ -3,7 +3,6 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { expect } from "@playwright/test";
 import { barriers } from "./axe";
 import { begin, box, GROUP } from "./pair";
-import { RELAYS } from "./harbor";
 import { test } from "./phone";
 
 test("two people have one direct conversation, which either can end and start again", async ({
@@ -117,9 +116,7 @@ test("a conversation begun with no signal goes on after the relays have started 
 
   let guessed = "";
   await bram.offline(async () => {
-    await Promise.all(RELAYS.map((name) => harbor.kill(name)));
-    RELAYS.forEach((name) => harbor.launch(name));
-    await Promise.all(RELAYS.map((name) => harbor.ready(name)));
+    await harbor.cutPower();
     await bram.visit("Write to someone");
     await bram.page.getByRole("searchbox", { name: "Find people" }).fill("ada");
     await bram.tap("ada");
@@ -226,7 +223,7 @@ test("a direct conversation is opened by a push, found by name, outlasts a relay
     await ada(["leave", "@bram"]);
     // She is a stranger again, and her request lasts until it is answered.
     await bram.visit("Ended");
-    await bram.tap("Accept");
+    await bram.tap("Keep");
     await bram.manage("Ended");
     expect(await barriers(bram)).toEqual([]);
     for (const name of ["Delete this conversation here", "Delete it"]) await bram.tap(name);

@@ -3,6 +3,7 @@
 import { readFileSync, writeFileSync } from "node:fs";
 import { expect } from "@playwright/test";
 import type { Harbor } from "./harbor";
+import { LINKS } from "./links";
 import { begin, GROUP } from "./pair";
 import { deviceWorker, type Phone, test } from "./phone";
 
@@ -283,3 +284,52 @@ test("an export waits for a backup, and a closed sheet hides no outcome", async 
   await worker.evaluate("goOn()");
   await ada.sees("Restore a backup: this failed. That passphrase does not open this backup");
 });
+
+for (const [link, slowed] of LINKS) {
+  // Bugs XF6, XF8 and XF9.
+  slowed(
+    `a restored list reads as the old one did, and exports in local time, on ${link}`,
+    async ({ harbor, thin }) => {
+      const { ada, eve } = await begin(harbor, await thin());
+      const [code, path] = [
+        await harbor.invite("ada", undefined, "--recovery"),
+        `${harbor.dir}/backup`,
+      ];
+      for (const name of ["Canteen", "Quiet"]) await eve(["create", name, "ada"]);
+      await eve(["send", "Canteen", "Soup"]);
+      const [{ time_ms }] = await eve(["send", GROUP, "Berth 4"]).then(() =>
+        eve(["search", GROUP]),
+      );
+      await ada.reads(["Berth 4"]);
+      for (const name of ["Canteen", "Quiet"]) {
+        await ada.manage(name);
+        await ada.page.getByRole("switch", { name: /Mute/ }).click();
+      }
+      await backUp(ada, path, "Saved 2 messages");
+
+      const next = await (await thin({ timezoneId: "Asia/Kolkata" })).join(code);
+      const lines = next.page.getByRole("navigation").locator("a.line");
+      await eve(["status"]);
+      await expect(lines).toHaveText([/You were added/, /You were added/, /You were added/]);
+      await restore(next, path, "Restored 2 messages");
+      await next.visit();
+      await expect(lines).toHaveText([/Quiet/, /eve: Berth 4/, /eve: Soup/]);
+      await expect(lines.filter({ has: next.page.getByLabel("Muted") })).toHaveText([
+        /Quiet/,
+        /Canteen/,
+      ]);
+
+      await next.manage(GROUP);
+      await next.tap("Export as text");
+      await next.sees(/leaves out .*reactions.*who joined or left/);
+      const download = next.page.waitForEvent("download");
+      await next.tap("Export");
+      expect((await download).suggestedFilename()).toMatch(/^hawser-Night-shift-[\d-]+\.txt$/);
+      const [time] = String(readFileSync(await (await download).path()))
+        .split("\n")[1]
+        .split(" ");
+      expect(time).toMatch(/\+05:30$/);
+      expect(Date.parse(time)).toBe(time_ms - (time_ms % 1000));
+    },
+  );
+}

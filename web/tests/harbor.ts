@@ -103,10 +103,18 @@ export class Harbor {
     }
   }
 
+  async cutPower() {
+    await Promise.all(RELAYS.map((name) => this.kill(name)));
+    RELAYS.forEach((name) => this.launch(name));
+    await Promise.all(RELAYS.map((name) => this.ready(name)));
+  }
+
   /** Makes a backup, loses every disk, and restores it. */
-  async restore() {
+  async restore({ afterBackup = async () => {}, whileDown = async () => {} } = {}) {
     await this.run(["admin", "backup", `${this.dir}/backup`]);
+    await afterBackup();
     for (const name of RELAYS) await this.kill(name);
+    await whileDown();
     for (const name of RELAYS) {
       const folder = `${this.dir}/harbor/nodes/${name}`;
       rmSync(`${folder}/data`, { recursive: true });

@@ -113,4 +113,13 @@ test("a push is shown with the app closed, and a tap opens its message", async (
     await ada.find('//main[.//h1="Canteen"]//*[@class="marked"]');
     expect(await ada.tabs()).toHaveLength(2);
   });
+
+  // Bug XB4.
+  await test.step("the closed app is woken after the relays have been restored", async () => {
+    await ada.closeTab();
+    await harbor.restore();
+    await chidi(["restart", "Canteen"]);
+    await chidi(["send", "Canteen", "Tea, @ada"]);
+    await expect.poll(ada.notifications).toContain("Hawser: You were mentioned");
+  });
 });

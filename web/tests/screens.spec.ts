@@ -101,6 +101,10 @@ test("the list tells of a mention only until it has been seen", async ({ harbor,
   await expect(badge).toHaveCount(0);
   await eve(["send", GROUP, "@ada and bay 5?"]);
   await expect(badge).toBeVisible();
+  // Bug XT5.
+  await ada.visit(GROUP);
+  await ada.tap("Go to the next mention");
+  await expect(ada.page.locator(".marked")).toContainText("and bay 5?");
 });
 
 // Bug WF11.
@@ -170,6 +174,15 @@ async function evict({ page }: Phone) {
     storageTypes: "indexeddb,file_systems",
   });
 }
+
+test("a device outlasts its browser's eviction", async ({ harbor, installed }) => {
+  const { ada } = await begin(harbor, await installed());
+  await evict(ada);
+  await ada.page.reload();
+  await ada.sees(/Welcome to Hawser|Night shift/);
+  test.fail(true, "Bug KA11");
+  expect(await ada.page.getByText("Welcome to Hawser").count()).toBe(0);
+});
 
 // Bug WF16.
 test("a device that its browser has evicted is said to be gone", async ({ harbor, installed }) => {

@@ -45,5 +45,5 @@ export function byGroup<T extends Part>(name: DraftPart, make: (group: string) =
   addEventListener("beforeunload", (event) => {
     for (const part of unsaved()) (part.save(), event.preventDefault());
   });
-  return { of, all, unsaved };
+  return { of, all, unsaved, groups: () => [...parts.keys()] };
 }

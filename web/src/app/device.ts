@@ -13,6 +13,7 @@ import type {
   Standing,
   Start,
 } from "../model";
+import type { Place } from "../wal";
 import { hadDevice, hasDatabase, LOOK_MS, noteErasure, noteStanding } from "./eviction";
 import { log, readLog, restartLog, unlog } from "./logging";
 import { Signal } from "./signal";
@@ -20,6 +21,13 @@ import { Signal } from "./signal";
 type Result<Name extends keyof Calls> = ReturnType<Calls[Name]>;
 
 const STOPPED = "the app has stopped";
+
+/** No answer will come. If the call was logged, a later start may take its words from that record. */
+export class Stopped extends Error {
+  constructor(readonly place?: Place) {
+    super(STOPPED);
+  }
+}
 
 export const alerts = new Signal<Alert | null>(null);
 export const standing = new Signal<Standing>({ is: "starting" });
@@ -44,13 +52,18 @@ export function start(how: Start = "wait") {
       if (news.news === "answer") awaited.get(news.ticket)?.(news);
       if (news.news === "standing") stand(news.standing);
       if (news.news === "drafts") savedDrafts.set(news.drafts);
-      if (news.news === "wantsLog") post({ order: "log", records: readLog() });
-      if (news.news === "newLog") restartLog(news.ratchet);
+      if (news.news === "wantsLog") void giveLog(worker);
+      if (news.news === "newLog") restartLog(news.ratchet, news.receipts);
       if (news.news === "message") alerts.set(news);
     }
     if (data.some(({ news }) => news === "changed")) changes.set(changes.get() + 1);
   };
   post({ order: "start", how, hadDevice: hadDevice() });
+}
+
+async function giveLog(asker?: Worker) {
+  const records = await readLog();
+  if (asker === worker) post({ order: "log", records });
 }
 
 function stand(now: Standing) {
@@ -78,14 +91,16 @@ document.addEventListener("visibilitychange", () => {
 export function call<Name extends keyof Calls>(name: Name, args: Args<Name>) {
   // No worker would ever answer.
   if (!["running", "empty"].includes(standing.get().is)) {
-    return Promise.reject<Result<Name>>(new Error(STOPPED));
+    return Promise.reject<Result<Name>>(new Stopped());
   }
-  const [ticket, logged] = [String(++tickets), log(name, args)];
+  const [ticket, place] = [String(++tickets), log(name, args)];
+  const logged = place?.number;
   post({ order: "call", ticket, name, args, logged });
   return new Promise<Result<Name>>((resolve, reject) => {
     awaited.set(ticket, ({ value, error }) => {
       awaited.delete(ticket);
-      if (logged !== undefined && error !== STOPPED) unlog(logged);
+      if (error === STOPPED) return reject(new Stopped(place));
+      if (logged !== undefined) unlog(logged);
       if (error === undefined) resolve(value as Result<Name>);
       else reject(new Error(error));
     });

@@ -3,17 +3,22 @@
 import { useEffect } from "react";
 import { trays } from "../files/trays";
 import type { Overview } from "../model";
-import { savedDrafts } from "./device";
+import { call, savedDrafts } from "./device";
 import { drafts } from "./drafts";
 import { redirect } from "./route";
 import { useSignal } from "./signal";
 
+export const hasDraft = (group: string) =>
+  drafts.of(group).typed.get() !== "" || trays.of(group).shown.get().length > 0;
+
+/** It goes by the drafts, as a group that has given way may be in no list. */
 export function useHandover(me: Overview | undefined) {
   const saved = useSignal(savedDrafts);
   useEffect(() => {
-    for (const { id, next } of me?.groups ?? []) {
-      if (next) handOver(id, next);
-    }
+    const groups = [...new Set([...drafts.groups(), ...trays.groups()])].filter(hasDraft);
+    if (!me || groups.length === 0) return;
+    const move = (moves: [string, string][]) => moves.forEach((it) => handOver(...it));
+    call("onward", { groups }).then(move, console.warn);
   }, [me, saved]);
 }
 

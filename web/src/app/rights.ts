@@ -13,4 +13,4 @@ export const isAdmin = (me: Overview, group: Group) =>
   isIn(group) && (group.policy?.admins.includes(me.person) ?? false);
 
 export const may = (me: Overview, group: Group, rule: Rule) =>
-  isIn(group) && (!group.policy?.adminsOnly[rule] || isAdmin(me, group));
+  isIn(group) && !group.leftOut && (!group.policy?.adminsOnly[rule] || isAdmin(me, group));

@@ -15,7 +15,19 @@ export const LIFETIMES = [
 
 export const HISTORY_ONLY =
   "This device has only this group’s earlier messages. It gets new ones once it is added.";
-export const LEAVING = "You are leaving this group. The relays have yet to confirm it.";
+
+export const leaving = ({ direct }: Summary) =>
+  `You are ${direct ? "ending this conversation" : "leaving this group"}. The relays have yet to confirm it.`;
+
+const restarted = (isDirect: boolean) =>
+  `This ${isDirect ? "conversation" : "group"} has been restarted, and goes on in a new one`;
+
+/** Why the user has no seat there. */
+export function absence({ direct, successor, leftOut, restart }: Summary) {
+  if (successor) return `${restarted(Boolean(direct))}.`;
+  if (leftOut) return restart!;
+  return direct ? "This conversation has ended." : "You are no longer in this group.";
+}
 
 /** The service worker runs a new build only once no tab has the old one. */
 export const HOW_TO_UPDATE = "To try again, close all of this app’s tabs and reopen it.";
@@ -105,6 +117,7 @@ const IN_DIRECT: Partial<Record<Notice["kind"], string>> = {
 };
 
 export function notice(row: Notice): string {
+  if (row.restart) return restarted(row.direct);
   const own = row.direct && IN_DIRECT[row.kind];
   if (own) return own;
   switch (row.kind) {

@@ -19,6 +19,8 @@ interface Props {
   group: string;
   message: Message;
   posting: boolean;
+  /** Whether only admins may post, and the user is none. */
+  isBarred: boolean;
   /** Whether the user is an admin, who may delete anybody's message. */
   admin: boolean;
   /** Opens the direct conversation with its sender, unless this is that. */
@@ -28,7 +30,16 @@ interface Props {
 }
 
 /** What can be done with one message. */
-export function Actions({ group, message, posting, admin, onDirect, onIntent, onClose }: Props) {
+export function Actions({
+  group,
+  message,
+  posting,
+  isBarred,
+  admin,
+  onDirect,
+  onIntent,
+  onClose,
+}: Props) {
   const [sure, setSure] = useState(false);
   const record = posting ? message.record : null;
   const reactors = useQuery("reactors", { group, position: message.position });
@@ -103,6 +114,9 @@ export function Actions({ group, message, posting, admin, onDirect, onIntent, on
             </button>
           ))}
       </div>
+      {isBarred && message.mine && (
+        <small>Only admins can post here now, so ask one of them to delete it.</small>
+      )}
     </Sheet>
   );
 }

@@ -14,7 +14,7 @@ import { hasKeyboard, useArrival } from "../app/focus";
 import { usePeerName } from "../app/names";
 import { useClearing } from "../app/notifications";
 import { isAdmin, isIn, isLeaveQueued, may } from "../app/rights";
-import { count, HISTORY_ONLY, LEAVING, title } from "../app/words";
+import { count, HISTORY_ONLY, leaving, title } from "../app/words";
 import type { Group, Message, Overview } from "../model";
 import { Avatar } from "../parts/Avatar";
 import { FailedRemoval, Underway } from "../parts/Changes";
@@ -26,7 +26,7 @@ import { Composer, Leftover } from "./Composer";
 import { DirectEnd, DirectWait } from "./Direct";
 import { findMessage, type Intent, intents } from "./intents";
 import { Request } from "./Request";
-import { Restart, Restarted } from "./Restart";
+import { Restart, Restarted, Unadded } from "./Restart";
 import type { Onward } from "./Rows";
 import { Timeline } from "./Timeline";
 
@@ -102,7 +102,11 @@ export function Chat({ me, group, at, isHit }: Props) {
               )}
             </h1>
             <small dir="auto">
-              {group.direct ? "Direct conversation" : (STATUS[group.status] ?? about)}
+              {group.direct
+                ? "Direct conversation"
+                : group.successor || group.leftOut
+                  ? "Restarted"
+                  : (STATUS[group.status] ?? about)}
             </small>
           </span>
         </a>
@@ -137,7 +141,14 @@ export function Chat({ me, group, at, isHit }: Props) {
       )}
       {!me.relay && !group.direct && <Underway group={group} />}
       <Restart group={group} />
-      {group.trouble && !group.restart && (
+      <Unadded group={group} />
+      {group.passedBy > 0 && (
+        <p className="banner" role="status">
+          <TriangleAlert size={22} /> {count(group.passedBy, "new device")} of this group’s members
+          could not be added, as when a group is full, and will not get what you have just sent.
+        </p>
+      )}
+      {group.trouble && !group.restart && !group.frozen && (
         <p className="banner" role="alert">
           <TriangleAlert size={22} /> This group is held up: {group.trouble}. Your other groups are
           not affected, and what you write waits here.
@@ -165,9 +176,9 @@ export function Chat({ me, group, at, isHit }: Props) {
       <Timeline {...{ group, at, sent, posting, onward }} onChoose={setChosen} />
       {isLeaveQueued(group) ? (
         <p className="closed" role="status">
-          <UserX /> {LEAVING}
+          <UserX /> {leaving(group)}
         </p>
-      ) : group.successor ? (
+      ) : group.successor || group.leftOut ? (
         <Restarted group={group} />
       ) : group.direct === "ended" ? (
         <DirectEnd me={me} group={group} />
@@ -196,6 +207,7 @@ export function Chat({ me, group, at, isHit }: Props) {
           message={chosen}
           admin={isAdmin(me, group)}
           posting={posting}
+          isBarred={isIn(group) && !may(me, group, "post") && !group.leftOut}
           onDirect={group.direct ? undefined : () => attempt(openDirect(me, chosen.from))}
           onIntent={begin}
           onClose={() => setChosen(null)}

@@ -191,7 +191,9 @@ async function post(words: Args<"send">): Promise<boolean> {
     taken = answer.taken;
     if (answer.error) throw new Error(`not all of the files were sent: ${answer.error}`);
   };
-  const isTaken = (await attempt(send())) || taken > 0;
+  const sending = send();
+  sending.catch((error) => draft.noteFailure(error, held.text, true));
+  const isTaken = (await attempt(sending)) || taken > 0;
   if (isTaken) draft.release(held);
   else draft.giveBack(held);
   attached.slice(0, taken).forEach((file) => tray.remove(file));

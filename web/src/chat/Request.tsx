@@ -9,7 +9,7 @@ import { attempt } from "../parts/Toasts";
 export function Request({ me, group: { id: group, request, status, direct } }: Props) {
   if (!request) return null;
   const { account, from } = request;
-  const hasEnded = status === "removed";
+  const hasEnded = status === "removed" || direct === "ended";
   const isBlocked = me.blocks.some((it) => it.account === account);
   const decline = async () => {
     if (await attempt(call("decline", { group }))) location.hash = "#/";
@@ -30,9 +30,9 @@ export function Request({ me, group: { id: group, request, status, direct } }: P
           ` Until you answer, each message is fetched only when it is ${request.days / 2} days old.`}
       </span>
       <div>
-        {!hasEnded && (
+        {status !== "removed" && (
           <button className="quiet" onClick={() => attempt(call("accept", { group }))}>
-            Accept
+            {hasEnded ? "Keep" : "Accept"}
           </button>
         )}
         <Deliberate className="quiet" onClick={decline}>

@@ -5,6 +5,7 @@ import { type MouseEvent, useId } from "react";
 import { call } from "../app/device";
 import { notice as wording, time } from "../app/words";
 import { Attachment, Cover, thumbnailOf } from "../files/Attachment";
+import { download } from "../files/copies";
 import type { Failure, Message, Notice, Row } from "../model";
 import { Avatar, hue } from "../parts/Avatar";
 import { Name } from "../parts/Name";
@@ -72,7 +73,7 @@ export function Bubble({ group, message, opens, name, posting, onChoose, onJump 
                   {message.answersDeleted
                     ? "A message that was deleted"
                     : onChoose
-                      ? "A message that is not on this device"
+                      ? "An earlier message that has disappeared, or that this device never had"
                       : "An earlier message"}
                 </em>
               </div>
@@ -160,23 +161,29 @@ export function Remark({ notice, ...place }: Place & { notice: Notice }) {
     return <Failed failure={notice} {...place} />;
   }
   return (
-    <p className={ALARMS.includes(notice.kind) ? "remark alarm" : "remark"}>{wording(notice)}</p>
+    <p className={ALARMS.includes(notice.kind) && !notice.restart ? "remark alarm" : "remark"}>
+      {wording(notice)}
+    </p>
   );
 }
 
 function Failed({ failure, group, posting, onward }: Place & { failure: Failure }) {
   const { position, file, hasCopy } = failure;
+  const obtain = async () => {
+    const content = await call("copy", { position });
+    if (!content) throw new Error("this device no longer has the file, so attach it again");
+    return content;
+  };
   const sendTo = async (group: string) => {
     const words = { group, text: failure.text!, replaces: position, ...failure.again };
     if (failure.edits) return call("edit", { ...words, record: failure.edits });
     if (!file) return call("send", words);
-    const content = await call("copy", { position });
-    if (!content) throw new Error("this device no longer has the file, so attach it again");
-    const files = [{ ...file, content: new Blob([content]), thumbnail: thumbnailOf(file) }];
+    const files = [{ ...file, content: new Blob([await obtain()]), thumbnail: thumbnailOf(file) }];
     return call("sendFiles", { ...words, files });
   };
   // An edit cannot follow, as its message stays in this group.
   const elsewhere = failure.edits ? null : onward;
+  const canRetry = (posting || elsewhere) && (!file || hasCopy);
   const retry = async () => {
     if (!elsewhere) return sendTo(group);
     await sendTo(await elsewhere());
@@ -202,7 +209,23 @@ function Failed({ failure, group, posting, onward }: Place & { failure: Failure 
           >
             Discard
           </Confirm>
-          {(posting || elsewhere) && (!file || hasCopy) && (
+          {!canRetry && failure.text && (
+            <button
+              className="quiet"
+              onClick={() => attempt(navigator.clipboard.writeText(failure.text!))}
+            >
+              Copy
+            </button>
+          )}
+          {!canRetry && file && hasCopy && (
+            <button
+              className="quiet"
+              onClick={() => attempt(obtain().then((it) => download(file.name, it)))}
+            >
+              Save the file
+            </button>
+          )}
+          {canRetry && (
             <button className="quiet" onClick={() => attempt(retry())}>
               Send again
             </button>

@@ -33,7 +33,7 @@ export async function prepare(file: File): Promise<Prepared> {
   const bitmap = mayRedraw ? await createImageBitmap(file).catch(() => null) : null;
   const it = bitmap && (await clean(file, bitmap).finally(() => bitmap.close()));
   if ((it?.content ?? file).size > FILE_BYTES)
-    throw new Error(`${file.name} is larger than the 25 MB allowed`);
+    throw new Error(`“${file.name}” is larger than the 25 MB allowed`);
   return it ?? copy(file);
 }
 

@@ -11,7 +11,13 @@ import type { Group, Job, Overview } from "../model";
 import { Confirm, Sheet } from "./Sheet";
 import { attempt, toast } from "./Toasts";
 
-const today = () => new Date().toISOString().slice(0, 10);
+/** By the browser's own calendar. */
+const today = (now = new Date()) =>
+  new Date(now.getTime() - now.getTimezoneOffset() * 60_000).toISOString().slice(0, 10);
+
+/** As much of a name as any file system takes. */
+const slug = (name: string) =>
+  [...(name.match(/[\p{L}\p{M}\p{N}]+/gu) ?? ["chat"]).join("-")].slice(0, 40).join("");
 
 async function save(job: Job, name: string) {
   // A browser keeps large blobs on its disk.
@@ -204,14 +210,14 @@ export function Export({ group }: { group: Group }) {
     if (isBusy()) toast("This begins once the earlier backup, restore or export is done.");
     return inTurn(async (job) => {
       await call("beginExport", { ...job, group: group.id });
-      toast(await save(job, `hawser-chat-${today()}.txt`));
+      toast(await save(job, `hawser-${slug(group.name)}-${today()}.txt`));
     });
   };
   return (
     <Confirm
       className="item"
       title="Export these messages?"
-      text="The file is not encrypted, so anyone who gets it can read them. It leaves out deleted and disappearing messages."
+      text="The file is not encrypted, so anyone who gets it can read them. It has the messages as they now read. It leaves out deleted and disappearing ones, reactions, files themselves, and who joined or left."
       verb="Export"
       onConfirm={() => attempt(run())}
     >

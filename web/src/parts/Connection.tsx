@@ -58,6 +58,7 @@ export function Connection({ me, groups }: { me: Overview; groups: Summary[] }) 
       {me.rejection ? (
         <p className="banner alarm">
           <ShieldX size={18} /> This device can no longer connect. {sentence(me.rejection)}
+          {me.forgotten && " Ask your operator for a new invitation, and open it here."}
         </p>
       ) : me.versionMismatch ? (
         <p className="banner">

@@ -13,11 +13,25 @@ export interface Picking {
   onChange: (chosen: string[]) => void;
 }
 
+/**
+ * A file may spell a handle in any case. This puts it right, for those of the `group` and those who are
+ * `listed`, so that a person who is chosen is ticked, and is chosen only once.
+ */
+export function useHandles({ chosen, onChange }: Picking, listed: string[], group?: string) {
+  const spellings = useQuery("respell", { people: chosen, handles: listed, group }, null);
+  useEffect(() => {
+    const handles = new Map(spellings);
+    if (!chosen.some((it) => handles.has(it))) return;
+    onChange([...new Set(chosen.map((it) => handles.get(it) ?? it))]);
+  }, [spellings]);
+}
+
 /** Chooses people from the federation's directory. */
 export function Picker({ me, ...picking }: Picking & { me: Overview }) {
   const [start, setStart] = useState("");
   const listing = useQuery("lookup", { person: start.trim(), prefix: true }, me.relay);
   const people = listing?.people.filter(({ person }) => person !== me.person);
+  useHandles(picking, people?.map((it) => it.person) ?? []);
   return (
     <>
       <SearchBox label="Find people" value={start} onChange={setStart} />

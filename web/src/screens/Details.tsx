@@ -5,7 +5,7 @@ import { drafts } from "../app/drafts";
 import { usePeerName } from "../app/names";
 import { isAdmin, isIn, isLeaveQueued } from "../app/rights";
 import { beginWait, go } from "../app/route";
-import { count, HISTORY_ONLY, LEAVING, LIFETIMES } from "../app/words";
+import { absence, count, HISTORY_ONLY, leaving, LIFETIMES } from "../app/words";
 import { trays } from "../files/trays";
 import type { Group, Overview, Rule } from "../model";
 import { Avatar } from "../parts/Avatar";
@@ -58,7 +58,7 @@ export function Details({ me, group }: { me: Overview; group: Group }) {
       </div>
       {isLeaveQueued(group) ? (
         <p className="banner calm" role="status">
-          {LEAVING}
+          {leaving(group)}
         </p>
       ) : isIn(group) ? (
         <>
@@ -150,9 +150,7 @@ export function Details({ me, group }: { me: Overview; group: Group }) {
       ) : group.historyOnly && !direct ? (
         <p className="banner calm">{HISTORY_ONLY}</p>
       ) : (
-        <p className="banner alarm">
-          {direct ? "This conversation has ended." : "You are no longer in this group."}
-        </p>
+        <p className={group.successor ? "banner calm" : "banner alarm"}>{absence(group)}</p>
       )}
       <div className="card">
         <Export group={group} />

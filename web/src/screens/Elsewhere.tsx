@@ -38,7 +38,8 @@ export function Elsewhere() {
     >
       {unsaved && (
         <label className="field" role="alert">
-          These words may not have been sent. They go back in the box if you use Hawser here
+          These words may not have been sent. Unless the other tab has had them, they go back in the
+          box if you use Hawser here
           <textarea readOnly autoComplete="off" dir="auto" rows={4} value={unsaved} />
         </label>
       )}

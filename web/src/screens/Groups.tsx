@@ -15,6 +15,7 @@ import { useQuery } from "../app/device";
 import { sought } from "../app/direct";
 import { drafts } from "../app/drafts";
 import { useArrival } from "../app/focus";
+import { hasDraft } from "../app/handover";
 import { peers, useNames } from "../app/names";
 import { go } from "../app/route";
 import { useSearch } from "../app/search";
@@ -51,7 +52,8 @@ interface Props {
 export function Groups({ me, current, alone, searching }: Props) {
   const [words, setWords] = useState("");
   useEffect(() => void (searching && setWords("")), [searching]);
-  const names = useNames(peers(me.groups));
+  const groups = [...me.unstarted.filter((it) => hasDraft(it.id)), ...me.groups];
+  const names = useNames(peers(groups));
   return (
     <nav aria-label="Groups">
       <header className="bar">
@@ -80,12 +82,12 @@ export function Groups({ me, current, alone, searching }: Props) {
             words={words.trim()}
             shown={alone || WIDE.matches}
           />
-        ) : me.groups.length + me.awaited.length > 0 ? (
+        ) : groups.length + me.awaited.length > 0 ? (
           <>
-            {me.groups.map((group) => (
+            {groups.map((group) => (
               <Line key={group.id} group={group} names={names} current={group.id === current} />
             ))}
-            <Awaited groups={me.awaited} />
+            <Awaited me={me} />
           </>
         ) : (
           <Empty
@@ -145,7 +147,8 @@ function useDraft(group: string) {
 type Names = ReturnType<typeof useNames>;
 
 function Line({ group, names, current }: { group: Summary; names: Names; current?: boolean }) {
-  const { id, name, last, unread, muted, request } = group;
+  const { id, name, unread, muted, request } = group;
+  const last = group.earlier ?? group.last;
   const warning = request?.paused && `Paused: messages come ${request.days / 2} days late`;
   const draft = useDraft(id);
   const given = group.peer && names.get(name);
@@ -169,12 +172,18 @@ function Line({ group, names, current }: { group: Summary; names: Names; current
           {group.direct && (
             <span className="tag">{group.direct === "ended" ? "Ended" : "Direct"}</span>
           )}
+          {!group.direct && (group.successor || group.leftOut) && <span className="tag">Old</span>}
           {group.status === "unconfirmed" && (
             <ShieldAlert size={15} className="danger" role="img" aria-label="Not confirmed" />
           )}
           {group.request && <UserPlus size={15} role="img" aria-label="Request" />}
           {group.trouble && (
-            <TriangleAlert size={15} className="danger" role="img" aria-label="Held up" />
+            <TriangleAlert
+              size={15}
+              className="danger"
+              role="img"
+              aria-label={group.frozen ? "Frozen" : "Held up"}
+            />
           )}
           {muted && <BellOff size={15} role="img" aria-label="Muted" />}
           {last && <time>{when(last.timeMs)}</time>}

@@ -4,14 +4,14 @@ import { call, useQuery } from "../app/device";
 import { openDirect } from "../app/direct";
 import { useNames } from "../app/names";
 import { isAdmin, isIn, may } from "../app/rights";
-import { count, some } from "../app/words";
+import { absence, count, some } from "../app/words";
 import type { Group, Overview } from "../model";
 import { Avatar } from "../parts/Avatar";
 import { FailedRemoval, Underway } from "../parts/Changes";
 import { checkMembers } from "../parts/list";
 import { Name } from "../parts/Name";
 import { Page, SearchBox } from "../parts/Page";
-import { Chosen, Person } from "../parts/Picker";
+import { Chosen, Person, useHandles } from "../parts/Picker";
 import { Confirm } from "../parts/Sheet";
 import { attempt } from "../parts/Toasts";
 
@@ -57,6 +57,7 @@ export function Members({ me, group }: { me: Overview; group: Group }) {
   }, [presence]);
   const choosing = may(me, group, "remove");
   const picking = { chosen, onChange: setChosen };
+  useHandles(picking, [], group.id);
   const targets = { group: group.id, people: chosen };
   const act = async (command: Promise<void>) => (await attempt(command)) && setChosen([]);
   const admin = !chosen.every((person) => group.policy?.admins.includes(person));
@@ -85,7 +86,7 @@ export function Members({ me, group }: { me: Overview; group: Group }) {
       <Page title="Members" back={`group/${group.id}/details`}>
         <p className="banner calm" role="status">
           {!isIn(group)
-            ? "You are no longer in this group."
+            ? absence(group)
             : group.request
               ? "Its members are shown once you accept."
               : "Its members are shown once this device has the group’s keys."}

@@ -83,15 +83,17 @@ export class Driver {
   /** Ends only by failing. */
   async run(saved: Saved | null): Promise<never> {
     const news: News[] = [];
+    let taken;
     if (saved) {
       this.core = Core.load(saved.keys, saved.values, saved.notes, seed(), now());
       const outline = await this.store.outline();
       if (outline) this.core.restore(...outline);
-      await this.recoverWords();
+      taken = await this.recoverWords();
       this.reconnect();
       saved = null;
     }
-    news.push({ news: "newLog", ratchet: this.store.stageRatchet() });
+    const receipts = await this.store.stageReceipts(taken?.savedBefore, taken?.replayed);
+    news.push({ news: "newLog", ratchet: this.store.stageRatchet(), receipts });
     await this.save(news);
     this.tell([...news, this.standing(), { news: "drafts", drafts: await this.store.drafts() }]);
     try {
@@ -111,7 +113,7 @@ export class Driver {
       this.takeLog = take;
       this.tell([{ news: "wantsLog" }]);
     });
-    await replay(records, this.store, (name, args) =>
+    return replay(records, this.store, (name, args) =>
       this.call({ order: "call", ticket: "", name, args }),
     );
   }
@@ -262,7 +264,10 @@ export class Driver {
       this.awaited.set(value.ticket, [...(this.awaited.get(value.ticket) ?? []), ticket]);
       return [];
     } catch (error) {
-      return [{ ...done, error: explain(error) }];
+      const refusal = { ...done, error: explain(error) };
+      if (logged === undefined) return [refusal];
+      // A later save ends its record too, so the page must hear of this whatever becomes of the round.
+      return (this.tell([refusal]), []);
     }
   }
 

@@ -6,6 +6,7 @@ import type { Store } from "./store";
 /**
  * Messages go back in their groups' drafts, as their sender may have been told that they did not go.
  * Edits and corrections are made, as making one twice does no harm. The next save keeps all of it.
+ * It returns which records the vault then has.
  */
 export async function replay(
   records: Sealed[],
@@ -16,7 +17,8 @@ export async function replay(
   /** By group. The first replaces the saved draft, which was an earlier form of it. */
   const unsent = new Map<string, string[]>();
   const encode = (text: string) => (text ? new TextEncoder().encode(text) : null);
-  for (const logged of ratchet ? openAll(ratchet, records) : []) {
+  const opened = ratchet ? openAll(ratchet, records) : [];
+  for (const logged of opened) {
     if (logged.name === "draft") {
       if (logged.part === "draft") unsent.delete(logged.key);
       store.stageDraft(logged.part, logged.key, encode(logged.text));
@@ -26,4 +28,5 @@ export async function replay(
       store.stageDraft("draft", logged.group, encode(texts.join("\n")));
     } else await call(logged.name, logged.args);
   }
+  return { savedBefore: ratchet?.number, replayed: opened.map((it) => it.number) };
 }

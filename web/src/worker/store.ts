@@ -6,7 +6,7 @@
 
 import { page_key_prefix } from "../../core/core";
 import { type Bytes, DRAFT_PARTS, type DraftPart, type Drafts } from "../model";
-import { advance, newRatchet, type Ratchet } from "../wal";
+import { advance, newRatchet, nextReceipts, type Ratchet, type Receipts } from "../wal";
 import { Displaced } from "./seeds";
 import type { Vault } from "./vault";
 
@@ -22,8 +22,8 @@ const [SMALL, PAIRS, LARGE, NOTES, FILE] = ["small/", "pairs/", "large/", "notes
 const [HEAD, SUMMARIES, SEGMENT] = ["head", "summaries/", "segment/"];
 /** The size of each copy of a file, by its name. */
 const SIZES = "sizes";
-/** The ratchet of the write-ahead log. */
-const RATCHET = "wal";
+/** The ratchet of the write-ahead log, and the receipts of the earlier ones. */
+const [RATCHET, RECEIPTS] = ["wal", "receipts"];
 /** The pairs that a start does not read, because the core asks for each when it needs it. */
 const ON_DEMAND = "on-demand/";
 
@@ -191,6 +191,15 @@ export class Store {
     this.ratchet = taken === undefined ? newRatchet() : advance(this.ratchet, taken + 1);
     this.staged.set(RATCHET, new TextEncoder().encode(JSON.stringify(this.ratchet)));
     return this.ratchet;
+  }
+
+  /** The next save notes which records of the last log have been taken. */
+  async stageReceipts(savedBefore?: number, replayed?: number[]): Promise<Receipts> {
+    const saved = await this.vault.read(RECEIPTS);
+    const last = saved && JSON.parse(new TextDecoder().decode(saved));
+    const receipts = nextReceipts(last, savedBefore, replayed);
+    this.staged.set(RECEIPTS, new TextEncoder().encode(JSON.stringify(receipts)));
+    return receipts;
   }
 
   /** The device must have no batch left to save, or a draft could go before its message is queued. */
