@@ -416,26 +416,11 @@ Each says whether a fix has been tried since `414cbc76`.
 - [KA38, XF10: A member cannot delete her own message where only admins post](bugs/ka38-a-member-cannot-delete-her-own-message-where-only.md)
 - [KA5: A stolen phone can plant made-up history on its owner's other devices](bugs/ka5-a-phone-that-is-later-revoked-can-plant-made.md)
 - [KA6: Old images of the relays whose clocks went back too can start a second cluster](bugs/ka6-old-images-of-the-relays-whose-clocks-went-back.md)
-- [XB10: After one tab takes over from another, both offer the same unsent words](bugs/xb10-after-one-tab-takes-over-from-another-both-offer.md)
-- [XB11: Erasing a browser that has a message queued in a frozen group gives the wrong reason](bugs/xb11-erasing-a-browser-that-has-a-message-queued-in.md)
-- [XB2: The web app says to send a message again in the restarted group, and offers only Discard](bugs/xb2-the-web-app-says-to-send-a-message-again.md)
-- [XB3: The web app says that a removal in a frozen group was not done, though it took effect](bugs/xb3-the-web-app-says-that-a-removal-in-a.md)
-- [XB6: A browser that enrolled after the backup is stranded by a restore](bugs/xb6-a-browser-that-enrolled-after-the-backup-is-stranded.md)
-- [XB7: A restart tells every member in the web app that they are out of the group](bugs/xb7-a-restart-tells-every-member-in-the-web-app.md)
-- [XB8: The web app says untrue things of a frozen group](bugs/xb8-the-web-app-says-untrue-things-of-a-frozen.md)
-- [XB9: Somebody who is left out of a restart gets no true account of it](bugs/xb9-somebody-who-is-left-out-of-a-restart-gets.md)
 - [XC3: On full disks, one new phone holds each command of its groups' members for 30 s](bugs/xc3-on-full-disks-one-new-phone-holds-each-command.md)
 - [XE6: An edge whose link is full keeps its devices, and they wait for over a minute](bugs/xe6-an-edge-whose-link-is-full-keeps-its-devices.md)
-- [XF6: After a link or a restore, the list of groups hides that history has come](bugs/xf6-after-a-link-or-a-restore-the-list-of.md)
-- [XF8: The web app's restore has smaller faults of wording and order](bugs/xf8-the-web-apps-restore-has-smaller-faults-of-wording.md)
-- [XF9: The web app's export has smaller faults](bugs/xf9-the-web-apps-export-has-smaller-faults.md)
 - [XK3: A device in use can expire while the cluster's time lags](bugs/xk3-a-device-in-use-can-expire-while-the-clusters.md)
 - [XL1: A large addition does not end while others change keys](bugs/xl1-a-large-addition-does-not-end-while-others-change.md)
 - [XL9: A long addition starts again with every command](bugs/xl9-a-long-addition-starts-again-with-every-command.md)
-- [XT4: The web app calls a direct conversation a group in places](bugs/xt4-the-web-app-calls-a-direct-conversation-a-group.md)
-- [XT5: The @ button comes back for a mention that has been seen](bugs/xt5-the-button-comes-back-for-a-mention-that-has.md)
-- [XT6: A request that has ended still asks for an answer](bugs/xt6-a-request-that-has-ended-still-asks-for-an.md)
-- [XT8: The web app's conversations have some smaller faults](bugs/xt8-the-web-apps-conversations-have-some-smaller-faults.md)
 - [RR4: A lost direct conversation can still be written to](bugs/rr4-a-lost-conversations-id-can-still-be-used-again.md)
 - [KA19: On full links, a send has waited for 51 s](bugs/ka19-on-full-links-a-send-has-waited-for-51.md)
 - [ZE3: No file can be saved across a wide area on which 128 KiB take over 2 s](bugs/ze3-no-file-can-be-saved-across-a-wide-area.md)
@@ -451,6 +436,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [YR2: A revocation whose signer the backup lacks stays lost](bugs/yr2-a-revocation-whose-signer-is-lost-stays-lost.md)
 - [WO2: A restart loses the order of succession](bugs/wo2-a-restart-loses-the-order-of-succession.md)
 - [WO1: A 0.2.0 phone's first direct message can fail after the upgrade](bugs/wo1-an-old-phones-offline-direct-message-fails.md)
+- [YW1: An edit that adds a mention wakes no closed app](bugs/yw1-an-edit-that-adds-a-mention-wakes-no-closed-app.md)
 
 ### Fixed
 
@@ -1503,3 +1489,20 @@ Each says whether a fix has been tried since `414cbc76`.
 - [ZG2: An order that has expired is awaited for ever](bugs/zg2-an-expired-order-is-awaited-for-ever.md)
 - [ZG3: Unread messages of an ended conversation do not follow a link](bugs/zg3-unread-messages-of-an-ended-conversation-do-not-follow.md)
 - [ZG4: A linked device's first `read --follow` omits what is unread](bugs/zg4-a-first-follow-omits-what-is-unread.md)
+- [XB10: After one tab took over from another, both offered the same unsent words](bugs/xb10-after-one-tab-takes-over-from-another-both-offer.md)
+- [XB11: Erasing a browser that had a message queued in a frozen group gave the wrong reason](bugs/xb11-erasing-a-browser-that-has-a-message-queued-in.md)
+- [XB2: The web app said to send a message again in the restarted group, and offered only Discard](bugs/xb2-the-web-app-says-to-send-a-message-again.md)
+- [XB3: A removal in a frozen group was said not to be done, though it took effect](bugs/xb3-the-web-app-says-that-a-removal-in-a.md)
+- [XB6: A browser that enrolled after the backup was stranded by a restore](bugs/xb6-a-browser-that-enrolled-after-the-backup-is-stranded.md)
+- [XB7: A restart told every member in the web app that they were out of the group](bugs/xb7-a-restart-tells-every-member-in-the-web-app.md)
+- [XB8: The web app said untrue things of a frozen group](bugs/xb8-the-web-app-says-untrue-things-of-a-frozen.md)
+- [XB9: Somebody who was left out of a restart got no true account of it](bugs/xb9-somebody-who-is-left-out-of-a-restart-gets.md)
+- [XF6: After a link or a restore, the list of groups hid that history had come](bugs/xf6-after-a-link-or-a-restore-the-list-of.md)
+- [XF8: A restore had smaller faults of wording and order](bugs/xf8-the-web-apps-restore-has-smaller-faults-of-wording.md)
+- [XF9: The web app's export had smaller faults](bugs/xf9-the-web-apps-export-has-smaller-faults.md)
+- [XT4: The web app called a direct conversation a group in places](bugs/xt4-the-web-app-calls-a-direct-conversation-a-group.md)
+- [XT5: The @ button came back for a mention that had been seen](bugs/xt5-the-button-comes-back-for-a-mention-that-has.md)
+- [XT6: A request that had ended still asked for an answer](bugs/xt6-a-request-that-has-ended-still-asks-for-an.md)
+- [XT8: The web app's conversations had some smaller faults](bugs/xt8-the-web-apps-conversations-have-some-smaller-faults.md)
+- [WW7: The web app lost a draft and its file when its conversation got another id](bugs/ww7-a-draft-was-lost-when-its-conversation-moved.md)
+- [WW9: The web app removed somebody whose box was not ticked](bugs/ww9-an-unticked-person-was-removed.md)

@@ -23,3 +23,4 @@ Found by: the independent test of the web app at `598afa08`. What follows is of 
 **Fix.** A reloaded app may be a copy of another, which might have sent the message. In a frozen group that no longer counts, so a message that this device never encrypted is refused, to be sent again. One that it had posted before the loss, and never saw confirmed, is still of unknown fate, as members may have read it.
 
 **Test.** `stale_admins_who_restart_at_once_get_one_group_with_nobody_who_was_removed` asks again for the refusal of the held message, on phones that crash.
+The web app has "everybody gets a true account of a restore and a restart", in `web/tests/restarts.spec.ts`, on a fast link and a slow one.

@@ -1,14 +1,14 @@
-# Erasing a browser that has a message queued in a frozen group gives the wrong reason
+# Erasing a browser that had a message queued in a frozen group gave the wrong reason
 
 Bug: XB11
 
 Found by: the independent test of the web app at `598afa08`. What follows is of that commit.
 
-Open: Erasing a browser that has a message queued in a frozen group gives the wrong reason.
-
 - Steps: write in a frozen group, then erase the device.
 - Got: "Some messages or changes were not sent. Day: this device has been revoked, or has expired." The cause was the frozen group, and the screen does not say which message.
 
-**Fix.** None has been tried.
+**Cause.** A device that has ended failed all its messages alike, as of unknown fate.
 
-**Test.** None yet: it has only the steps above.
+**Fix.** In a frozen group it fails them for that reason. The screen quotes how each begins.
+
+**Test.** "after a restore a browser can be erased, or invited again", in `web/tests/restarts.spec.ts`, on a fast link and a slow one.

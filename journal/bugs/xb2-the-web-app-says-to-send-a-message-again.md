@@ -1,10 +1,8 @@
-# The web app says to send a message again in the restarted group, and offers only Discard
+# The web app said to send a message again in the restarted group, and offered only Discard
 
 Bug: XB2
 
 Found by: the independent test of the web app at `598afa08`. What follows is of that commit.
-
-Open: The web app says to send a message again in the restarted group, and offers only Discard.
 
 - Screen: the old group or direct conversation, after the restart.
 - Steps: with the relays down, queue two texts and a file. Restore and restart.
@@ -13,6 +11,7 @@ Open: The web app says to send a message again in the restarted group, and offer
 - A queued edit or deletion gets the same advice, which cannot be followed, as the message is not in the new group.
 - Where to look: `Failed` in web/src/chat/Rows.tsx hides "Send again" unless she may post in the old group.
 
-**Fix.** None has been tried.
+**Fix.** The fix of [XT3](xt3-failed-words-could-only-be-discarded.md) sends a failed message again where its conversation goes on. The timeline now gives that advice only for a message, and not for an edit, a deletion or a reaction.
+Words that cannot be sent again anywhere can be copied, and such a file can be saved.
 
-**Test.** None yet: it has only the steps above.
+**Test.** "everybody gets a true account of a restore and a restart", in `web/tests/restarts.spec.ts`, on a fast link and a slow one.

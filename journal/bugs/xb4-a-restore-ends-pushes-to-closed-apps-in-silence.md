@@ -11,3 +11,4 @@ Found by: the independent test of the web app at `598afa08`. What follows is of 
 **Fix.** A backup holds each device's live subscription, and a restore takes the device to be asleep. That needs the upgrade to be finished, and a backup of this release. Mutes are not saved, so a muted group's successor can wake the app until that is opened.
 
 **Test.** `a_closed_app_is_woken_for_a_group_that_is_restarted_after_a_restore`.
+`web/tests/push.spec.ts` has it with Firefox.

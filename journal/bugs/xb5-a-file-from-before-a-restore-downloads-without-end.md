@@ -14,3 +14,4 @@ Found by: the independent test of the web app at `598afa08`. What follows is of 
 **Fix.** A device gives no cursor for a group that it last read before the relays lost entries, and is told that the file is gone.
 
 **Test.** `a_file_from_before_a_restore_is_said_to_be_gone`.
+The web app has "everybody gets a true account of a restore and a restart", in `web/tests/restarts.spec.ts`, on a fast link and a slow one.

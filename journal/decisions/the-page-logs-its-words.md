@@ -19,6 +19,9 @@ A start opens what is left, saves it, and begins a new ratchet. The cipher is Ch
 A message comes back as a draft, and is not sent by itself, because a tab that lost the device may have told its user that it did not go. An edit or correction is made, as making it twice does no harm.
 Files are too large for the log, so Send waits until the vault has them.
 
-**What is left.** A browser writes `localStorage` to the disk a little later. If the whole browser is killed before either that or the worker's save, the last saved draft comes back.
+A browser writes `localStorage` to the disk seconds later, so the page also puts the record of a message, an edit or a finished correction in a database of its own, with a strict sync. Either copy will do.
+The vault keeps [receipts](../bugs/xb10-after-one-tab-takes-over-from-another-both-offer.md), from which a tab learns which of its words another has had.
+
+**What is left.** If the whole browser is killed within that one sync, the last saved draft comes back. The message has not been shown as queued by then.
 
 **Tests.** `web/tests/deaths.spec.ts` closes pages whose worker never heard of their words, or whose answer never came, and puts a spent log back.
