@@ -124,7 +124,7 @@ for (const [link, slowed] of LINKS) {
         await write("@cle", "cleo");
         await box(ada).fill("About the rota");
         await ada.visit();
-        await expect(line("cleo")).toContainText("Draft: About the rota");
+        await expect(line("cleo Direct")).toContainText("Draft: About the rota");
       });
 
       await slowed.step(

@@ -147,7 +147,7 @@ export class Harbor {
         this.run(["--home", `${this.dir}/${person}`, "--json", ...args], input);
       // A name picks no request, so this person gives the id when told to.
       const output = await run(args).catch((error) => {
-        const id = /If you mean that one, use its id: (\w+)/.exec(error.stderr)?.[1];
+        const id = /If you mean that one, .*use its id: (\w+)/.exec(error.stderr)?.[1];
         if (!id) throw error;
         return run([args[0], id, ...args.slice(2)]);
       });

@@ -403,12 +403,12 @@ impl Siblings {
     ) -> Result<Outcome, S::Error> {
         self.is_changed |= self.intake.file(store)?;
         while self.find_stored_gaps(device, store, now_ms)? {}
-        let outcome = self.intake.import(device, store, (parcel, Origin::Backup))?;
-        self.is_changed |= outcome.is_changed;
         if parcel.is_muted {
-            self.marks.restore_mute(parcel.group);
+            self.marks.restore_mute(device, store, parcel.group)?;
             self.wake();
         }
+        let outcome = self.intake.import(device, store, (parcel, Origin::Backup))?;
+        self.is_changed |= outcome.is_changed;
         if self.orders.pass_on(device, (parcel.group, None), &outcome, now_ms) {
             self.wake();
         }

@@ -39,6 +39,9 @@ pub(super) struct Marks {
     next_send_ms: u64,
     #[serde(skip)]
     has_failed: bool,
+    /// The groups that a backup has muted, until the device has been told.
+    #[serde(skip)]
+    restored: Vec<GroupId>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -171,12 +174,19 @@ impl Marks {
         self.hurry(true);
     }
 
-    /// Takes a backup's mute, which yields to any choice that she has made since.
-    pub(super) fn restore_mute(&mut self, group: GroupId) {
-        let it = self.groups.entry(group).or_default();
-        it.mark.mute = it.mark.mute.max(Mute { time_ms: UNDATED_MS, muted: true });
-        it.is_untold = true;
-        self.hurry(true);
+    /// Takes a backup's mute, unless she has made a choice since.
+    pub(super) fn restore_mute<S: Store>(
+        &mut self,
+        device: &Device,
+        store: &mut S,
+        group: GroupId,
+    ) -> Result<(), S::Error> {
+        if !self.mutes(device).contains_key(&device.conversation(group)) {
+            store.set_muted(group, true)?;
+            self.date_mute(device, group, true, UNDATED_MS);
+            self.restored.push(group);
+        }
+        Ok(())
     }
 
     /// Takes each of the device's own entries. Returns whether a sibling has read it already.
@@ -227,6 +237,7 @@ impl Marks {
         store: &mut S,
         turn: &mut Turn,
     ) -> Result<(), S::Error> {
+        self.restored.drain(..).for_each(|it| device.set_push_muted(it, true, turn.now_ms));
         let shared = channel::usable(device).filter(|it| it.member_count() > 1);
         let channels = Vec::from_iter(shared.map(|it| (it.id(), it.pending().next().is_none())));
         if channels.is_empty() {

@@ -43,7 +43,10 @@ impl Device {
     /// Whether the relays have turned it away as they know nothing of it, as when it is newer than the
     /// backup that they were restored from. It is of no more use, unless they get back what they lost.
     pub fn is_forgotten(&self) -> bool {
-        self.rejection().is_some_and(|it| it.reason == Reason::RolledBack)
+        // Its person may have been invited again since.
+        let reasons = [Reason::RolledBack, Reason::HandleTaken, Reason::InvitationUsed];
+        self.rejection().is_some_and(|it| reasons.contains(&it.reason))
+            && self.device_list().device(self.id()).is_some()
     }
 
     pub(super) fn ending(&self) -> Option<&Denial> {
