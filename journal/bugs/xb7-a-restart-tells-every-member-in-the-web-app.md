@@ -9,7 +9,7 @@ Found by: the independent test of the web app at `598afa08`. What follows is of 
 - Got: two rows with the same name. One reads "You are no longer in this group", and for members it is often the upper one. Its header says "You are not a member", even for the steward who restarted it. Only the footer inside says that it was restarted.
 - A restarted direct conversation with a queued message printed "This conversation has ended" three times running.
 
-**Cause.** A seat that goes on in a restarted group ends with the same entry as a removal.
+**Cause.** A seat that goes on in a restarted group ends with the same entry as a removal. A direct conversation also gave way twice.
 
 **Fix.** `Item::is_restart` tells the two apart from the group's state, so what earlier releases stored reads right too. The old group is tagged, and is never listed above its successor.
 

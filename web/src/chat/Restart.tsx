@@ -75,7 +75,7 @@ export function Unadded({ group: { id: group, unadded } }: { group: Group }) {
 export function Restarted({ group }: { group: Group }) {
   return (
     <p className="closed" role="status">
-      <RotateCcw /> {group.restart}
+      <RotateCcw /> {group.direct ? "Its earlier messages stay here." : group.restart}
       {group.successor ? (
         <a className="button quiet" href={`#/group/${group.successor}`}>
           Go to the new one

@@ -119,7 +119,11 @@ impl Device {
         let peer = self.group(old)?.direct_peer()?.clone();
         let generation = first_generation.max(old.generation() + 1);
         match self.open_direct(peer, Some(generation), self.cx.now_ms) {
-            Ok(successor) => self.tell(old, |group, cx| group.give_way(successor, Vec::new(), cx)),
+            // Starting it has usually had the old one give way already.
+            Ok(successor) if self.groups[&old].is_frozen() => {
+                self.tell(old, |group, cx| group.give_way(successor, Vec::new(), cx));
+            }
+            Ok(_) => {}
             Err(error) => self.tell(old, |group, cx| group.restart().refuse(error.to_string(), cx)),
         }
         Some(())
