@@ -4,6 +4,7 @@ import { crc32, deflateSync } from "node:zlib";
 import { expect } from "@playwright/test";
 import { barriers } from "./axe";
 import { opened } from "./burglar";
+import { begin } from "./pair";
 import { type Phone, test } from "./phone";
 import { scene } from "./scene";
 
@@ -111,6 +112,32 @@ test("a photo goes as it is if the browser spoils what is drawn", async ({ harbo
   });
   await hand(ada, "paste", "quay.jpg", "image/jpeg", original);
   await ada.sees("May say where it was taken");
+});
+
+// Bug YF1.
+test("a video goes without its location", async ({ harbor, phone }) => {
+  const { ada, eve, said } = await begin(harbor, await phone());
+  const boxed = (name: string, body: Buffer) => {
+    const box = Buffer.concat([Buffer.from(`....${name}`, "latin1"), body]);
+    return (box.writeUInt32BE(box.length), box);
+  };
+  const buffer = Buffer.concat([
+    boxed("ftyp", Buffer.from("qt  ")),
+    boxed("mdat", Buffer.from("the frames")),
+    boxed("moov", boxed("udta", boxed("\xa9xyz", Buffer.from(PLACE)))),
+  ]);
+  const file = { name: "quay.mov", mimeType: "video/quicktime", buffer };
+  await ada.page.getByLabel("Attach photos or files").setInputFiles(file);
+  await ada.sees("quay.mov");
+  await ada.say("The quay");
+  await ada.reads(["The quay"]);
+  await eve(["save", GROUP, String((await said())[0].record), `${harbor.dir}/quay.mov`]);
+  const saved = readFileSync(`${harbor.dir}/quay.mov`);
+  expect([saved.length, saved.includes("the frames"), saved.includes(PLACE)]).toEqual([
+    buffer.length,
+    true,
+    false,
+  ]);
 });
 
 test("a hostile file is never shown, whatever it is called", async ({ harbor, phone }) => {
