@@ -124,7 +124,13 @@ test("a video goes without its location", async ({ harbor, phone }) => {
   const buffer = Buffer.concat([
     boxed("ftyp", Buffer.from("qt  ")),
     boxed("mdat", Buffer.from("the frames")),
-    boxed("moov", boxed("udta", boxed("\xa9xyz", Buffer.from(PLACE)))),
+    boxed(
+      "moov",
+      Buffer.concat([
+        boxed("mvhd", Buffer.alloc(100)),
+        boxed("udta", boxed("\xa9xyz", Buffer.from(PLACE))),
+      ]),
+    ),
   ]);
   const file = { name: "quay.mov", mimeType: "video/quicktime", buffer };
   await ada.page.getByLabel("Attach photos or files").setInputFiles(file);

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use hawser_protocol::{DeviceId, GroupId};
+use hawser_protocol::wire::Reason;
+use hawser_protocol::{Denial, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
 use crate::base::peer::Peer;
@@ -39,6 +40,11 @@ pub(crate) enum Suspicion {
     RemovedDevice,
     /// She has restarted the group, and this device did not know her as its admin.
     NoAdmin,
+}
+
+/// Why whatever was queued in the old group has failed.
+pub(crate) fn restarted() -> Denial {
+    Reason::RolledBack.because("the group was frozen and has been restarted")
 }
 
 /// Those reasons, for the user.

@@ -16,7 +16,7 @@ use crate::base::consent::Consent;
 use crate::base::error::CommandError;
 use crate::base::event::{Failure, GapCause, GroupEvent, RelayMisbehaviour, Via};
 use crate::base::peer::Peer;
-use crate::base::restart::{RestartState, Suspicion};
+use crate::base::restart::{RestartState, Suspicion, restarted};
 use crate::context::Scope;
 use crate::directory::shelf::{KeyOrigin, Shelf};
 use crate::group::changes::claims::Claims;
@@ -459,8 +459,7 @@ impl Group {
 
     /// Asks whether it has been restarted. The relays tell of that unasked only by offering a seat.
     pub(crate) fn ask_after_restart(&mut self) {
-        let is_idle = |it: &Restart| it.report.is_none() && it.wanted.is_none();
-        if self.is_frozen() && self.seats.restart.as_deref().is_none_or(is_idle) {
+        if self.is_frozen() && self.seats.restart.as_deref().is_none_or(Restart::is_idle) {
             self.report_last_known(false);
         }
     }
@@ -598,8 +597,4 @@ impl Group {
     pub(crate) fn restart(&mut self) -> &mut Restart {
         self.seats.restart.get_or_insert_default()
     }
-}
-
-fn restarted() -> Denial {
-    Reason::RolledBack.because("the group was frozen and has been restarted")
 }

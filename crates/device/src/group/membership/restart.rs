@@ -155,6 +155,11 @@ impl Restart {
         self.report.iter_mut().for_each(|it| it.is_sent = false);
     }
 
+    /// Whether it has nothing to say to the relays, and wants nothing of them.
+    pub(in crate::group) fn is_idle(&self) -> bool {
+        self.report.is_none() && self.wanted.is_none()
+    }
+
     pub(in crate::group) fn is_asking(&self) -> bool {
         self.report.is_some() && !self.repeat.is_barred_for_long()
     }
