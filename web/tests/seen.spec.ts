@@ -104,7 +104,9 @@ test("a jump that lands at the end passes nothing, and going to the latest does"
   await ada.follow(ada.page.locator(".hit"));
   await expect(ada.saved().last()).toBeInViewport();
   await settles(both, 201);
-  await ada.tap("Go to the next mention");
+  await ada.visit();
+  await ada.page.getByRole("searchbox").fill("150");
+  await ada.follow(ada.page.locator(".hit", { hasText: "Crate 150." }));
   await ada.tap(/^Go to the latest/);
   await expect(ada.page).toHaveTitle("Hawser");
 });
