@@ -88,7 +88,6 @@ test("a spreadsheet's list adds its people, and each bad row is named with its c
   await ada.sees("Row 1 is taken for a title, and is not read");
   await ada.tap("Clear");
   await choose(Buffer.from("ADA\ndana\n"));
-  await ada.tap("Remove 2");
-  await ada.tap("Remove");
-  await ada.glimpses("you are among those chosen");
+  await ada.sees("you are among those chosen");
+  await expect(ada.page.getByRole("button", { name: "Remove 2" })).toBeDisabled();
 });

@@ -111,6 +111,11 @@ export function Members({ me, group }: { me: Overview; group: Group }) {
           Only admins can remove an admin.
         </p>
       )}
+      {chosen.includes(me.person) && (
+        <p className="banner" role="status">
+          Nobody can be removed while you are among those chosen.
+        </p>
+      )}
       <FailedRemoval group={group} />
       <Underway group={group} />
       <div className="card">
