@@ -408,12 +408,14 @@ Each says whether a fix has been tried since `414cbc76`.
 - [KA23: After several restores, a cluster can wait until disks are emptied by hand](bugs/ka23-after-several-restores-a-cluster-can-wait-until-disks.md)
 - [KA24: After a power cut, a phone whose date is a day fast is refused until the operator answers](bugs/ka24-after-a-power-cut-a-phone-whose-date-is.md)
 - [KA25: A direct conversation whose only seated device is lost waits until that is revoked](bugs/ka25-a-direct-conversation-whose-only-seated-device-is-lost.md)
+- [VP9: A message that waits as `blocked` holds up a link](bugs/vp9-a-blocked-message-holds-up-a-link.md)
 - [KA27: No storm among 24,000 has drained](bugs/ka27-no-storm-among-24000-has-drained.md)
 - [KA28: A rolling upgrade has stalled sends for 5 s](bugs/ka28-a-rolling-upgrade-has-stalled-sends-for-5-s.md)
 - [KA29: A sleeping phone can miss a push if its relay fails, and pushes cover only 4,096 groups](bugs/ka29-a-sleeping-phone-can-miss-a-push-if-its.md)
 - [KA34: An unopened request names its carrier, so `decline --from` can pick the wrong one](bugs/ka34-an-unopened-request-names-its-carrier-so-decline-from.md)
 - [KA38, XF10: A member cannot delete her own message where only admins post](bugs/ka38-a-member-cannot-delete-her-own-message-where-only.md)
 - [KA5: A stolen phone can plant made-up history on its owner's other devices](bugs/ka5-a-phone-that-is-later-revoked-can-plant-made.md)
+- [VP1, VP2, VP3, VP4, VP8: A restored phone is not always corrected](bugs/vp1-a-restored-phone-is-not-always-corrected.md)
 - [KA6: Old images of the relays whose clocks went back too can start a second cluster](bugs/ka6-old-images-of-the-relays-whose-clocks-went-back.md)
 - [XC3: On full disks, one new phone holds each command of its groups' members for 30 s](bugs/xc3-on-full-disks-one-new-phone-holds-each-command.md)
 - [XE6: An edge whose link is full keeps its devices, and they wait for over a minute](bugs/xe6-an-edge-whose-link-is-full-keeps-its-devices.md)
@@ -435,6 +437,18 @@ Each says whether a fix has been tried since `414cbc76`.
 - [YR2: A revocation whose signer the backup lacks stays lost](bugs/yr2-a-revocation-whose-signer-is-lost-stays-lost.md)
 - [WO2: A restart loses the order of succession](bugs/wo2-a-restart-loses-the-order-of-succession.md)
 - [WO1: A 0.2.0 phone's first direct message can fail after the upgrade](bugs/wo1-an-old-phones-offline-direct-message-fails.md)
+- [VR4: `disappear` and `--once` keys are lost when a handle is invited again](bugs/vr4-disappear-is-lost-for-a-handle-that-is-invited-again.md)
+- [VR8: Under `hawser start`, leaps of under three days add up](bugs/vr8-leaps-of-under-three-days-add-up-under-start.md)
+- [VP6: Some formats keep their location](bugs/vp6-some-formats-keep-their-location.md)
+- [VP7: A repeat across the upgrade calls a saved photo unsent](bugs/vp7-a-repeat-across-the-upgrade-calls-a-photo-unsent.md)
+- [KA26: A relay that is starved of processor keeps its shards, and sheds its devices too slowly](bugs/ka26-a-relay-that-is-starved-of-processor-keeps-its.md)
+- [KA16: A lying relay could make a device miss messages, with a gap and no alarm](bugs/ka16-a-lying-relay-can-make-a-device-miss-messages.md)
+- [EH1, XF4: A backup brought back deleted messages, and the old words of edited ones](bugs/eh1-a-backup-brings-back-a-deleted-message.md)
+- [EH4: Earlier reactions have no account](bugs/eh4-earlier-reactions-have-no-account.md)
+- [KA4: A sender was not told when a confirmed message passed a new phone by](bugs/ka4-a-sender-is-not-told-when-a-confirmed-message.md)
+- [ZB3: A captured edge can have a device keep a stranger's request](bugs/zb3-an-edge-has-a-device-keep-a-request.md)
+- [BR1: A restart brings back somebody whose removal no connected device saw](bugs/br1-a-restart-misses-an-unwitnessed-removal.md)
+- [XP3: Reads starved the log on the slowest voter](bugs/xp3-reads-starve-the-log-on-the-slowest-voter.md)
 - [YW1: An edit that adds a mention wakes no closed app](bugs/yw1-an-edit-that-adds-a-mention-wakes-no-closed-app.md)
 
 ### Fixed
@@ -1341,7 +1355,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XE2: A device that hears chatter stays on a link that carries nothing up](bugs/xe2-a-device-stays-on-a-link-that-carries-nothing-up.md)
 - [XL5: A command ends before its many groups are offered](bugs/xl5-a-command-ends-before-its-groups-are-offered.md)
 - [XP1: A crowd of readers collapsed a sound cluster](bugs/xp1-a-crowd-of-readers-collapses-a-sound-cluster.md)
-- [XP3: Reads starved the log on the slowest voter](bugs/xp3-reads-starve-the-log-on-the-slowest-voter.md)
 - [XP7, XA5: A sound log is called corrupt after every kill, and a dead peer is warned of for ever](bugs/xp7-a-sound-log-is-called-corrupt-after-every-kill.md)
 - [XP8: A relay that served much history could read none](bugs/xp8-a-relay-that-served-much-history-could-read-none.md)
 - [XP9: A send's small read waited behind the backlogs of open groups](bugs/xp9-a-sends-small-read-waited-behind-open-backlogs.md)
@@ -1388,7 +1401,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XP2: Lost keepers multiplied every read of history](bugs/xp2-lost-keepers-multiply-every-read.md)
 - [ZE1: One relay with a slow link holds up downloads that the others could serve at once](bugs/ze1-one-relay-with-a-slow-link-holds-up-downloads.md)
 - [ZF1: A leave that waits for another member keeps a device from moving to an edge](bugs/zf1-a-logged-leave-keeps-a-device-from-its-edge.md)
-- [KA16: A lying relay could make a device miss messages, with a gap and no alarm](bugs/ka16-a-lying-relay-can-make-a-device-miss-messages.md)
 - [KA22: A relay that was resumed with its memory could panic](bugs/ka22-a-relay-that-is-resumed-with-its-memory-can.md)
 - [XK5: Nobody could be removed from a group that a program of an earlier release founded without admins](bugs/xk5-nobody-can-be-removed-from-a-group-that-a.md)
 - [YF1: A video, and a photo from the command line, said where it was taken](bugs/yf1-a-photo-kept-its-location.md)
@@ -1406,12 +1418,9 @@ Each says whether a fix has been tried since `414cbc76`.
 - [YR1: A restore let revoked devices back in](bugs/yr1-a-restore-let-revoked-devices-back-in.md)
 - [YR3: A restart left out whoever had changed phones](bugs/yr3-a-restart-left-out-whoever-had-changed-phones.md)
 - [WC1: A file's message was confirmed after a rollback had lost the file](bugs/wc1-a-file-was-confirmed-after-a-rollback-had-lost-it.md)
-- [EH1, XF4: A backup brought back deleted messages, and the old words of edited ones](bugs/eh1-a-backup-brings-back-a-deleted-message.md)
 - [EH3: The hidden group of a person's own devices can be named](bugs/eh3-the-own-group-can-be-named.md)
-- [EH4: Earlier reactions have no account](bugs/eh4-earlier-reactions-have-no-account.md)
 - [KA14: `accept` reported success for what a decline elsewhere could still undo](bugs/ka14-a-decline-on-one-device-undoes-an-acceptance-on.md)
 - [KA37: `remove` ended a direct conversation](bugs/ka37-remove-ends-a-direct-conversation-and-after-a-restore.md)
-- [KA4: A sender was not told when a confirmed message passed a new phone by](bugs/ka4-a-sender-is-not-told-when-a-confirmed-message.md)
 - [XD18: A block did not stop a direct conversation that no connected device had joined](bugs/xd18-a-block-leaves-some-conversations-open.md)
 - [YP1: A queued removal undid an honest addition](bugs/yp1-a-queued-removal-undid-an-honest-addition.md)
 - [YP2: Deleted words stayed on disk behind a delayed message](bugs/yp2-deleted-words-waited-behind-a-delayed-message.md)
@@ -1441,7 +1450,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [WO4: `admin status` said to finish an upgrade while an old edge forbade it](bugs/wo4-status-said-to-finish-while-an-old-edge-forbade-it.md)
 - [WO5: An emptied node opened a cluster that awaited a restore](bugs/wo5-an-emptied-node-opened-a-cluster-that-awaited-a-restore.md)
 - [N380: Leaders that had each lost some links left out every node](bugs/n380-leaders-with-cut-links-left-out-every-node.md)
-- [KA26: A relay that is starved of processor keeps its shards, and sheds its devices too slowly](bugs/ka26-a-relay-that-is-starved-of-processor-keeps-its.md)
 - [XP40: One shard's window collapsed, and its senders waited for 43 s](bugs/xp40-one-shards-window-collapsed.md)
 - [XP41: After one burst of loss, delay alone held the write limit under its floor](bugs/xp41-delay-held-the-write-limit-under-its-floor.md)
 - [XP42: An idle relay that was cut off reset dials, as if its link were full](bugs/xp42-an-idle-relay-reset-dials-as-if-its-link-were-full.md)
@@ -1471,7 +1479,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XU6: An export does not show its gaps](bugs/xu6-an-export-does-not-show-its-gaps.md)
 - [XW7: A recovered phone calls its owner's groups requests, so they cannot be named](bugs/xw7-a-recovered-phone-calls-its-owners-groups-requests-so.md)
 - [ZA2: A `restart` that had to wait for a witness does not name whom it could not add](bugs/za2-a-restart-that-had-to-wait-for-a-witness.md)
-- [ZB3: A captured edge can have a device keep a stranger's request](bugs/zb3-an-edge-has-a-device-keep-a-request.md)
 - [ZC6: A member who is away through two restarts, or is added again after one, loses his `disappear` and `mute` there, and `--once` sends again](bugs/zc6-a-member-who-is-away-through-two-restarts-or.md)
 - [XP30: A leader whose thread is saturated keeps its shards](bugs/xp30-a-saturated-leader-keeps-its-shards.md)
 - [ZC1: A later `unmute` can lose if the other device's clock is minutes fast](bugs/zc1-a-later-unmute-can-lose-if-the-other-devices.md)
@@ -1481,13 +1488,22 @@ Each says whether a fix has been tried since `414cbc76`.
 - [ZD6: Sharing again does not bring the deletions and edits of a gap that 0.2.0 stored](bugs/zd6-sharing-again-does-not-bring-the-deletions-and-edits.md)
 - [ZH2: A roster can still undo a removal after a restart](bugs/zh2-a-roster-still-undoes-removals-after-a-restart.md)
 - [ZH3: Settings are lost once the restarter has gone](bugs/zh3-settings-are-lost-once-the-restarter-has-gone.md)
-- [BR1: A restart brings back somebody whose removal no connected device saw](bugs/br1-a-restart-misses-an-unwitnessed-removal.md)
 - [XK1, KA7: Leaps of the relays' clocks of under two hours add up, and expire messages early](bugs/xk1-leaps-of-the-relays-clocks-of-under-two-hours.md)
 - [ZJ1: A slow disk holds up every backlog of its relay](bugs/zj1-a-slow-disk-holds-every-backlog-of-its-relay.md)
 - [ZG1: History is owed for ever for a group that its taker has left](bugs/zg1-history-is-owed-for-ever-for-a-group-that-was-left.md)
 - [ZG2: An order that has expired is awaited for ever](bugs/zg2-an-expired-order-is-awaited-for-ever.md)
 - [ZG3: Unread messages of an ended conversation do not follow a link](bugs/zg3-unread-messages-of-an-ended-conversation-do-not-follow.md)
 - [ZG4: A linked device's first `read --follow` omits what is unread](bugs/zg4-a-first-follow-omits-what-is-unread.md)
+- [KA17: A captured relay could end a direct conversation by replaying a lifted block](bugs/ka17-a-captured-relay-can-end-a-direct-conversation-by.md)
+- [VR1: A member who was added late to a restarted group removed its newcomers](bugs/vr1-a-late-member-removed-a-restarted-groups-newcomers.md)
+- [VR2: An old decline or leave undid a later addition at a restart](bugs/vr2-an-old-decline-undid-a-later-addition.md)
+- [VR3: A restart added by name somebody who had gone, past the hold of those who saw her go](bugs/vr3-a-restart-added-a-leaver-past-the-hold.md)
+- [VR5: A second restore of one backup lost an absent member's settings](bugs/vr5-a-second-restore-lost-an-absent-members-settings.md)
+- [VR6: A second restart ended the hold on a removed person](bugs/vr6-a-second-restart-ended-a-hold.md)
+- [VR7: A restart dropped whoever was between phones](bugs/vr7-a-restart-dropped-whoever-was-between-phones.md)
+- [VP5: `attach` damaged files that had no location](bugs/vp5-attach-damaged-files-that-had-no-location.md)
+- [VO3: An interrupted `init` lost its edges](bugs/vo3-an-interrupted-init-lost-its-edges.md)
+- [VO4: A repeated `finish-upgrade` left no note](bugs/vo4-a-repeated-finish-upgrade-left-no-note.md)
 - [XB10: After one tab took over from another, both offered the same unsent words](bugs/xb10-after-one-tab-takes-over-from-another-both-offer.md)
 - [XB11: Erasing a browser that had a message queued in a frozen group gave the wrong reason](bugs/xb11-erasing-a-browser-that-has-a-message-queued-in.md)
 - [XB2: The web app said to send a message again in the restarted group, and offered only Discard](bugs/xb2-the-web-app-says-to-send-a-message-again.md)
@@ -1505,4 +1521,3 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XT8: The web app's conversations had some smaller faults](bugs/xt8-the-web-apps-conversations-have-some-smaller-faults.md)
 - [WW7: The web app lost a draft and its file when its conversation got another id](bugs/ww7-a-draft-was-lost-when-its-conversation-moved.md)
 - [WW9: The web app removed somebody whose box was not ticked](bugs/ww9-an-unticked-person-was-removed.md)
-- [KA17: A captured relay could end a direct conversation by replaying a lifted block](bugs/ka17-a-captured-relay-can-end-a-direct-conversation-by.md)

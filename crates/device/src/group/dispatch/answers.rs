@@ -27,6 +27,13 @@ const DENIALS: u8 = 12;
 const OLD_SEAT_DENIALS: u8 = 2;
 
 impl Group {
+    /// Asks whether it has been restarted. The relays tell of that unasked only by offering a seat.
+    pub(crate) fn ask_after_restart(&mut self) {
+        if self.is_frozen() && self.seats.restart.as_ref().is_none_or(|it| it.is_idle()) {
+            self.report_last_known(false);
+        }
+    }
+
     /// Whether the Claim or Lookup with this id is this group's.
     pub(crate) fn is_asking(&self, id: u64) -> bool {
         self.claims.is_open(id)
@@ -266,6 +273,12 @@ impl Group {
     }
 
     pub(crate) fn handle_found(&mut self, found: &Found, cx: &mut Scope) {
+        let unadded =
+            self.seats.continuation.unadded.as_ref().zip(self.claims.person_asked(found.id));
+        if let Some((_, person)) = unadded.filter(|(it, person)| it.bars(person, found, cx)) {
+            let why = format!("{person} may have another account now, or a device that had gone");
+            return self.answers().handle_refusal(found.id, Reason::Forbidden.because(why), cx);
+        }
         self.answers().handle_found(found, cx);
     }
 
@@ -276,14 +289,10 @@ impl Group {
 
     pub(crate) fn is_inquiring(&self, id: u64) -> bool {
         self.checks.is_inquiring(id)
-            || self.seats.continuation.unadded.iter().any(|it| it.is_inquiring(id))
     }
 
     pub(crate) fn handle_attested(&mut self, found: &Found, cx: &mut Scope) {
-        match self.seats.continuation.unadded.as_mut().filter(|it| it.is_inquiring(found.id)) {
-            Some(unadded) => unadded.handle_attested(found, cx),
-            None => self.checks.handle_attested(found, cx),
-        }
+        self.checks.handle_attested(found, cx);
     }
 
     /// Whether a majority of the nodes has upheld one of these blocks, in this version of the user's list.

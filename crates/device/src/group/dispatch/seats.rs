@@ -457,13 +457,6 @@ impl Group {
         self.restart().ask(has_roll);
     }
 
-    /// Asks whether it has been restarted. The relays tell of that unasked only by offering a seat.
-    pub(crate) fn ask_after_restart(&mut self) {
-        if self.is_frozen() && self.seats.restart.as_deref().is_none_or(Restart::is_idle) {
-            self.report_last_known(false);
-        }
-    }
-
     pub(in crate::group) fn advance_restart(&mut self, cx: &mut Scope) {
         let answer = self.seats.restart.as_ref().and_then(|it| it.answer.as_ref());
         if answer == Some(&RestartState::WithoutSeat) && self.feed.is_rolled_back() {
@@ -528,7 +521,11 @@ impl Group {
     pub(crate) fn has_gone_since(&self, epoch: u64) -> bool {
         let was_continued = self.seats.restart.as_ref().is_some_and(|it| it.done.is_some());
         let has_ended = self.is_over() && self.seats.past().ended > Some(epoch);
-        let has_declined = matches!(self.consent, Consent::Withdrawn { .. });
+        // If the old log had it, whoever had read further has added her again since.
+        let was_logged = self.seats.restart.as_ref().is_some_and(|it| it.may_have_left)
+            && self.seats.past().ended < Some(epoch);
+        let has_declined =
+            matches!(self.consent, Consent::Withdrawn { confirmed: false, .. }) && !was_logged;
         !was_continued && (has_ended || has_declined || self.intents.has_leave())
     }
 
@@ -568,7 +565,8 @@ impl Group {
     }
 
     pub(crate) fn legacy(&self) -> Option<Legacy<'_>> {
-        Some(Legacy { roster: self.roster()?, removals: &self.removals, intents: &self.intents })
+        let (roster, suspects) = (self.roster()?, self.seats.suspects.members());
+        Some(Legacy { roster, removals: &self.removals, intents: &self.intents, suspects })
     }
 
     /// Whether the user has asked for a restart.
