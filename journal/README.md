@@ -419,23 +419,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [KA5: A stolen phone can plant made-up history on its owner's other devices](bugs/ka5-a-phone-that-is-later-revoked-can-plant-made.md)
 - [VP1, VP2, VP3, VP4, VP8: A restored phone is not always corrected](bugs/vp1-a-restored-phone-is-not-always-corrected.md)
 - [KA6: Old images of the relays whose clocks went back too can start a second cluster](bugs/ka6-old-images-of-the-relays-whose-clocks-went-back.md)
-- [XB10: After one tab takes over from another, both offer the same unsent words](bugs/xb10-after-one-tab-takes-over-from-another-both-offer.md)
-- [XB11: Erasing a browser that has a message queued in a frozen group gives the wrong reason](bugs/xb11-erasing-a-browser-that-has-a-message-queued-in.md)
-- [XB2: The web app says to send a message again in the restarted group, and offers only Discard](bugs/xb2-the-web-app-says-to-send-a-message-again.md)
-- [XB3: The web app says that a removal in a frozen group was not done, though it took effect](bugs/xb3-the-web-app-says-that-a-removal-in-a.md)
-- [XB6: A browser that enrolled after the backup is stranded by a restore](bugs/xb6-a-browser-that-enrolled-after-the-backup-is-stranded.md)
-- [XB7: A restart tells every member in the web app that they are out of the group](bugs/xb7-a-restart-tells-every-member-in-the-web-app.md)
-- [XB8: The web app says untrue things of a frozen group](bugs/xb8-the-web-app-says-untrue-things-of-a-frozen.md)
-- [XB9: Somebody who is left out of a restart gets no true account of it](bugs/xb9-somebody-who-is-left-out-of-a-restart-gets.md)
 - [XE6: An edge whose link is full keeps its devices, and they wait for over a minute](bugs/xe6-an-edge-whose-link-is-full-keeps-its-devices.md)
-- [XF6: After a link or a restore, the list of groups hides that history has come](bugs/xf6-after-a-link-or-a-restore-the-list-of.md)
-- [XF8: The web app's restore has smaller faults of wording and order](bugs/xf8-the-web-apps-restore-has-smaller-faults-of-wording.md)
-- [XF9: The web app's export has smaller faults](bugs/xf9-the-web-apps-export-has-smaller-faults.md)
 - [XK3: A device in use can expire while the cluster's time lags](bugs/xk3-a-device-in-use-can-expire-while-the-clusters.md)
-- [XT4: The web app calls a direct conversation a group in places](bugs/xt4-the-web-app-calls-a-direct-conversation-a-group.md)
-- [XT5: The @ button comes back for a mention that has been seen](bugs/xt5-the-button-comes-back-for-a-mention-that-has.md)
-- [XT6: A request that has ended still asks for an answer](bugs/xt6-a-request-that-has-ended-still-asks-for-an.md)
-- [XT8: The web app's conversations have some smaller faults](bugs/xt8-the-web-apps-conversations-have-some-smaller-faults.md)
 - [RR4: A lost direct conversation can still be written to](bugs/rr4-a-lost-conversations-id-can-still-be-used-again.md)
 - [KA19: On full links, a send has waited for 51 s](bugs/ka19-on-full-links-a-send-has-waited-for-51.md)
 - [ZE3: No file can be saved across a wide area on which 128 KiB take over 2 s](bugs/ze3-no-file-can-be-saved-across-a-wide-area.md)
@@ -463,6 +448,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [ZB3: A captured edge can have a device keep a stranger's request](bugs/zb3-an-edge-has-a-device-keep-a-request.md)
 - [BR1: A restart brings back somebody whose removal no connected device saw](bugs/br1-a-restart-misses-an-unwitnessed-removal.md)
 - [XP3: Reads starved the log on the slowest voter](bugs/xp3-reads-starve-the-log-on-the-slowest-voter.md)
+- [YW1: An edit that adds a mention wakes no closed app](bugs/yw1-an-edit-that-adds-a-mention-wakes-no-closed-app.md)
 
 ### Fixed
 
@@ -1517,7 +1503,24 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VP5: `attach` damaged files that had no location](bugs/vp5-attach-damaged-files-that-had-no-location.md)
 - [VO3: An interrupted `init` lost its edges](bugs/vo3-an-interrupted-init-lost-its-edges.md)
 - [VO4: A repeated `finish-upgrade` left no note](bugs/vo4-a-repeated-finish-upgrade-left-no-note.md)
+- [YG1: An addition that is queued with a removal overfills a group](bugs/yg1-an-addition-with-a-removal-overfills-a-group.md)
+- [XB10: After one tab took over from another, both offered the same unsent words](bugs/xb10-after-one-tab-takes-over-from-another-both-offer.md)
+- [XB11: Erasing a browser that had a message queued in a frozen group gave the wrong reason](bugs/xb11-erasing-a-browser-that-has-a-message-queued-in.md)
+- [XB2: The web app said to send a message again in the restarted group, and offered only Discard](bugs/xb2-the-web-app-says-to-send-a-message-again.md)
+- [XB3: A removal in a frozen group was said not to be done, though it took effect](bugs/xb3-the-web-app-says-that-a-removal-in-a.md)
+- [XB6: A browser that enrolled after the backup was stranded by a restore](bugs/xb6-a-browser-that-enrolled-after-the-backup-is-stranded.md)
+- [XB7: A restart told every member in the web app that they were out of the group](bugs/xb7-a-restart-tells-every-member-in-the-web-app.md)
+- [XB8: The web app said untrue things of a frozen group](bugs/xb8-the-web-app-says-untrue-things-of-a-frozen.md)
+- [XB9: Somebody who was left out of a restart got no true account of it](bugs/xb9-somebody-who-is-left-out-of-a-restart-gets.md)
+- [XF6: After a link or a restore, the list of groups hid that history had come](bugs/xf6-after-a-link-or-a-restore-the-list-of.md)
+- [XF8: A restore had smaller faults of wording and order](bugs/xf8-the-web-apps-restore-has-smaller-faults-of-wording.md)
+- [XF9: The web app's export had smaller faults](bugs/xf9-the-web-apps-export-has-smaller-faults.md)
+- [XT4: The web app called a direct conversation a group in places](bugs/xt4-the-web-app-calls-a-direct-conversation-a-group.md)
+- [XT5: The @ button came back for a mention that had been seen](bugs/xt5-the-button-comes-back-for-a-mention-that-has.md)
+- [XT6: A request that had ended still asked for an answer](bugs/xt6-a-request-that-has-ended-still-asks-for-an.md)
+- [XT8: The web app's conversations had some smaller faults](bugs/xt8-the-web-apps-conversations-have-some-smaller-faults.md)
+- [WW7: The web app lost a draft and its file when its conversation got another id](bugs/ww7-a-draft-was-lost-when-its-conversation-moved.md)
+- [WW9: The web app removed somebody whose box was not ticked](bugs/ww9-an-unticked-person-was-removed.md)
 - [XC3: On full disks, one new phone holds each command of its groups' members for 30 s](bugs/xc3-on-full-disks-one-new-phone-holds-each-command.md)
 - [XL1: A large addition does not end while others change keys](bugs/xl1-a-large-addition-does-not-end-while-others-change.md)
 - [XL9: A long addition starts again with every command](bugs/xl9-a-long-addition-starts-again-with-every-command.md)
-- [YG1: An addition that is queued with a removal overfills a group](bugs/yg1-an-addition-with-a-removal-overfills-a-group.md)

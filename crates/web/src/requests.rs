@@ -1,287 +1,22 @@
-//! All that the page can ask for.
+//! Serving what the page asks for.
+
+mod request;
 
 use hawser_client::action::GroupAction;
 use hawser_client::people_list::PeopleList;
-use hawser_client::timeline::{Operation, Position};
+use hawser_client::timeline::Operation;
 use hawser_client::{Intent, Person, PolicyEdit, Storage};
 use hawser_protocol::wire::{Payload, Policy, PushSubscription, Text, Who};
-use serde::Deserialize;
 use serde_json::{Value, json};
 
+pub(crate) use self::request::Request;
+use self::request::{Rule, Sending};
 use crate::error::Error;
 use crate::phone::Phone;
 use crate::{queries, rows};
 
 /// How soon a second device must use its invitation.
 const LINK_MS: u64 = 10 * 60 * 1000;
-
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase", rename_all_fields = "camelCase")]
-pub(crate) enum Request {
-    Overview {},
-    Group {
-        group: String,
-    },
-    Timeline {
-        group: String,
-        around: Option<Position>,
-    },
-    Codes {
-        group: String,
-        since: u64,
-    },
-    Members {
-        group: String,
-        filter: String,
-        limit: usize,
-        also: Option<Vec<String>>,
-    },
-    #[serde(rename = "doubt")]
-    UnverifiedRejoin {
-        group: String,
-        limit: usize,
-    },
-    Presence {
-        group: String,
-        people: Vec<String>,
-    },
-    Search {
-        words: String,
-        limit: usize,
-        group: Option<String>,
-    },
-    Limit {
-        bytes: Option<u64>,
-    },
-    Mention {
-        group: String,
-        after: Position,
-    },
-    Locate {
-        group: String,
-        record: u64,
-    },
-    Reactors {
-        group: String,
-        position: Position,
-    },
-    Names {
-        people: Vec<String>,
-        max_age_ms: u64,
-    },
-    GroupsNamed {
-        words: String,
-    },
-    ReadList {
-        text: String,
-    },
-    Lacking {
-        device: String,
-    },
-
-    Create {
-        name: String,
-        people: Vec<String>,
-        announcements: bool,
-    },
-    Direct {
-        person: String,
-        /// These two are from a lookup, if there was a connection.
-        account: Option<String>,
-        generation: Option<u32>,
-    },
-    Send(Sending),
-    Correct {
-        group: String,
-        id: u64,
-        text: Option<String>,
-        done: bool,
-    },
-    CheckRoom {
-        bytes: u64,
-    },
-    Discard {
-        group: String,
-        position: Position,
-    },
-    React {
-        group: String,
-        record: u64,
-        emoji: String,
-    },
-    Edit {
-        group: String,
-        record: u64,
-        text: String,
-        replaces: Option<Position>,
-    },
-    Delete {
-        group: String,
-        record: u64,
-    },
-    Retract {
-        group: String,
-        id: u64,
-    },
-    CancelFetch {
-        position: Position,
-    },
-    Label {
-        group: String,
-        name: Option<String>,
-        topic: Option<String>,
-    },
-    Add {
-        group: String,
-        people: Vec<String>,
-    },
-    Remove {
-        group: String,
-        people: Vec<String>,
-    },
-    PrepareToSend {
-        group: String,
-    },
-    DismissFailure {
-        group: String,
-    },
-    Leave {
-        group: String,
-    },
-    Clear {
-        group: String,
-    },
-    Confirm {
-        group: String,
-        number: u32,
-    },
-    Accept {
-        group: String,
-    },
-    Decline {
-        group: String,
-    },
-    DeclineFrom {
-        account: String,
-    },
-    Block {
-        account: String,
-        person: String,
-    },
-    Unblock {
-        account: String,
-    },
-    Retry {
-        group: String,
-    },
-    Restart {
-        group: String,
-    },
-    Rotate {
-        group: String,
-    },
-    Rule {
-        group: String,
-        rule: Rule,
-        admins_only: bool,
-    },
-    Admins {
-        group: String,
-        people: Vec<String>,
-        admin: bool,
-    },
-    Read {
-        group: String,
-        position: Position,
-    },
-    Shown {
-        group: String,
-        position: Position,
-    },
-    SawMention {
-        group: String,
-        position: Position,
-    },
-    Mute {
-        group: String,
-        muted: bool,
-    },
-    Lifetime {
-        group: String,
-        seconds: u32,
-    },
-    Notify {
-        wanted: bool,
-    },
-    SubscribePush {
-        endpoint: String,
-        p256dh: Vec<u8>,
-        auth: Vec<u8>,
-        app_url: String,
-    },
-    UnsubscribePush {},
-    OpenGroup {
-        group: Option<String>,
-    },
-    Awake {
-        awake: bool,
-    },
-    Link {},
-    Erase {},
-    KeepDevice {},
-    Share {
-        device: String,
-    },
-    Dismiss {
-        device: Option<String>,
-    },
-    DismissName {},
-    DismissLoss {},
-    BeginExport {
-        group: String,
-    },
-    Step {},
-    DismissPassedOver {},
-    NameDevice {
-        device: String,
-        name: String,
-    },
-
-    // These answer with a ticket, and the news brings the rest.
-    Lookup {
-        person: String,
-        prefix: bool,
-    },
-    Revoke {
-        device: String,
-    },
-    Name {
-        name: String,
-    },
-    Fetch {
-        group: String,
-        position: Position,
-    },
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-pub(crate) struct Sending {
-    group: String,
-    text: String,
-    reply_to: Option<u64>,
-    lifetime_s: Option<u32>,
-    /// The failed message that this sends again.
-    replaces: Option<Position>,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-pub(crate) enum Rule {
-    Add,
-    Remove,
-    Post,
-}
 
 pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<Value, Error> {
     let act =
@@ -296,17 +31,22 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
         Request::Codes { group, since } => queries::codes(phone, group.parse()?, since),
         Request::Members { group, filter, limit, also } => {
-            queries::members(phone, group.parse()?, &filter, &also.unwrap_or_default(), limit)
+            queries::members(phone, group.parse()?, bare(&filter), &also.unwrap_or_default(), limit)
         }
         Request::UnverifiedRejoin { group, limit } => {
             queries::unverified_rejoin(phone, group.parse()?, limit)
         }
         Request::Presence { group, people } => queries::presence(phone, group.parse()?, people),
+        Request::Respell { people, group, handles } => {
+            queries::respell(phone, &people, group.map(|it| it.parse()).transpose()?, handles)
+        }
+        Request::Onward { groups } => queries::onward(phone, &groups),
         Request::Search { words, limit, group } => {
             queries::search(phone, &words, group.map(|it| it.parse()).transpose()?, limit)?
         }
         Request::Mention { group, after } => {
-            phone.history.next_mention(group.parse()?, after)?.into()
+            let seen = phone.notes.mentions_seen.get(&group).copied().unwrap_or(0);
+            phone.history.next_mention(group.parse()?, after.max(seen))?.into()
         }
         Request::Locate { group, record } => {
             phone.history.message(group.parse()?, record)?.map(|it| it.position).into()
@@ -342,6 +82,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             group.into()
         }
         Request::Direct { person, account, generation } => {
+            let person = bare(&person).to_owned();
             let peer = match account {
                 Some(account) => Person { account: account.parse()?, person },
                 None => phone.device.known_person(&person).ok_or(Error::UnknownPerson)?,
@@ -397,6 +138,10 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
         }
         Request::DismissFailure { group } => {
             phone.device.dismiss_failed_removal(group.parse()?);
+            Value::Null
+        }
+        Request::DismissUnadded { group } => {
+            phone.device.dismiss_unadded(group.parse()?, now_ms)?;
             Value::Null
         }
         Request::Leave { group } => {
@@ -559,7 +304,7 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
 
         Request::Lookup { person, prefix } => {
             phone.device.check_valid()?;
-            json!({ "ticket": phone.device.lookup(&person, prefix, now_ms).to_string() })
+            json!({ "ticket": phone.device.lookup(bare(&person), prefix, now_ms).to_string() })
         }
         Request::Fetch { group, position } => {
             phone.device.check_valid()?;
@@ -576,6 +321,11 @@ pub(crate) fn serve(phone: &mut Phone, request: Request, now_ms: u64) -> Result<
             json!({ "ticket": device })
         }
     })
+}
+
+/// A name without the sign that makes it a mention. No handle begins with that.
+fn bare(name: &str) -> &str {
+    name.strip_prefix(['@', '＠']).unwrap_or(name)
 }
 
 fn who(admins_only: bool) -> Who {

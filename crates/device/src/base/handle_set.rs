@@ -16,9 +16,9 @@ impl HandleSet {
         !self.is_empty() && self.0.contains_key(&fold_handle(person))
     }
 
-    /// The spelling that it has of this person.
-    pub(crate) fn get(&self, person: &str) -> Option<&String> {
-        self.0.get(&fold_handle(person))
+    /// The spelling that it has for this person.
+    pub fn get(&self, person: &str) -> Option<&str> {
+        self.0.get(&fold_handle(person)).map(String::as_str)
     }
 
     /// Returns whether the person is new to it.

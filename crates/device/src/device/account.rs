@@ -40,6 +40,15 @@ impl Device {
         self.ending().map_or(Ok(()), |it| Err(it.clone().into()))
     }
 
+    /// Whether the relays have turned it away as they know nothing of it, as when it is newer than the
+    /// backup that they were restored from. It is of no more use, unless they get back what they lost.
+    pub fn is_forgotten(&self) -> bool {
+        // Its person may have been invited again since.
+        let reasons = [Reason::RolledBack, Reason::HandleTaken, Reason::InvitationUsed];
+        self.rejection().is_some_and(|it| reasons.contains(&it.reason))
+            && self.device_list().device(self.id()).is_some()
+    }
+
     pub(super) fn ending(&self) -> Option<&Denial> {
         self.rejection().filter(|it| matches!(it.reason, Reason::Revoked | Reason::Expired))
     }

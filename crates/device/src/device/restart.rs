@@ -1,6 +1,9 @@
 //! Restarting frozen groups, and taking up another's restart.
 
+use std::collections::BTreeSet;
+
 use hawser_protocol::GroupId;
+use hawser_protocol::restart::Fact;
 use hawser_protocol::wire::frozen::{Awaiting, State};
 use hawser_protocol::wire::{Entry, Frozen, LastKnown, Lineage, RestartPermit};
 
@@ -8,6 +11,7 @@ use super::Device;
 use crate::base::consent::Consent;
 use crate::base::error::CommandError;
 use crate::base::event::GroupEvent;
+use crate::base::handle_set::HandleSet;
 use crate::base::label::Label;
 use crate::base::restart::RestartPlan;
 use crate::group::{Group, GroupView, Named, Origin};
@@ -126,7 +130,11 @@ impl Device {
         let peer = self.group(old)?.direct_peer()?.clone();
         let generation = first_generation.max(old.generation() + 1);
         match self.open_direct(peer, Some(generation), self.cx.now_ms) {
-            Ok(successor) => self.tell(old, |group, cx| group.give_way(successor, Vec::new(), cx)),
+            // Starting it has usually had the old one give way already.
+            Ok(successor) if self.groups[&old].is_frozen() => {
+                self.tell(old, |group, cx| group.give_way(successor, Vec::new(), cx));
+            }
+            Ok(_) => {}
             Err(error) => self.tell(old, |group, cx| group.restart().refuse(error.to_string(), cx)),
         }
         Some(())
@@ -143,7 +151,10 @@ impl Device {
         self.create_labelled(id, Label { name: &name, topic: &topic }, &heir.policy, now_ms)
             .ok()?;
         self.tell(id, |group, cx| group.inherit(&heir, cx));
-        self.tell(old, |group, cx| group.give_way(id, heir.left_out, cx));
+        self.tell(old, |group, cx| {
+            group.hand_on_removals(|_| false, cx);
+            group.give_way(id, heir.left_out, cx);
+        });
         Some(())
     }
 
@@ -265,6 +276,15 @@ impl Device {
         // She may have asked for more since the device entered it.
         let (devices, people) = legacy.leavers();
         let is_by_admin = !named.is_by_heir && !legacy.doubts_founder();
+        let new = self.group(id)?;
+        let seated = BTreeSet::from_iter(devices.iter().copied().filter(|it| new.is_staying(*it)));
+        let handles = if people.is_empty() { HandleSet::default() } else { new.handles() };
+        let stays = |fact: Fact| match fact {
+            Fact::Seat(device) => seated.contains(&device),
+            Fact::Person(person) => handles.contains(person),
+            _ => false,
+        };
+        self.tell(old, |group, cx| group.hand_on_removals(stays, cx));
         self.tell(id, |group, cx| {
             group.cast_out(devices, people, cx);
             if is_by_admin {

@@ -27,6 +27,13 @@ const DENIALS: u8 = 12;
 const OLD_SEAT_DENIALS: u8 = 2;
 
 impl Group {
+    /// Asks whether it has been restarted. The relays tell of that unasked only by offering a seat.
+    pub(crate) fn ask_after_restart(&mut self) {
+        if self.is_frozen() && self.seats.restart.as_ref().is_none_or(|it| it.is_idle()) {
+            self.report_last_known(false);
+        }
+    }
+
     /// Whether the Claim or Lookup with this id is this group's.
     pub(crate) fn is_asking(&self, id: u64) -> bool {
         self.claims.is_open(id)
