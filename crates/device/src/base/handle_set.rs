@@ -17,8 +17,8 @@ impl HandleSet {
     }
 
     /// The spelling that it has for this person.
-    pub fn get(&self, person: &str) -> Option<&str> {
-        self.0.get(&fold_handle(person)).map(String::as_str)
+    pub fn get(&self, person: &str) -> Option<&String> {
+        self.0.get(&fold_handle(person))
     }
 
     /// Returns whether the person is new to it.
