@@ -1504,4 +1504,5 @@ Each says whether a fix has been tried since `414cbc76`.
 - [ZG4: A linked device's first `read --follow` omits what is unread](bugs/zg4-a-first-follow-omits-what-is-unread.md)
 - [KA17: A captured relay could end a direct conversation by replaying a lifted block](bugs/ka17-a-captured-relay-can-end-a-direct-conversation-by.md)
 - [VO3: An interrupted `init` lost its edges](bugs/vo3-an-interrupted-init-lost-its-edges.md)
-- [VO4: A repeated `finish-upgrade` left no note](bugs/vo4-a-repeated-finish-upgrade-left-no-note.md)
+- [VO2: A repeated `finish-upgrade` left no note](bugs/vo2-a-repeated-finish-upgrade-left-no-note.md)
+- [VO1: After a rolling restart, an edge waited 6 s for a dead relay](bugs/vo1-an-edge-waited-for-a-dead-relay-after-restarts.md)

@@ -10,6 +10,8 @@ Found by: the independent test of edges at `598afa08`.
 
 **Fix.** A tree or a large Welcome [crosses once](../../crates/relay/src/edge/pieces.rs), and later Entries name it by number. The relay compares bytes, as a hash would cost more than that. It also tells the edge what to forget, in the same lane, so the two cannot disagree. An edge of 0.2.0 is sent whole Entries.
 
+**Measured.** In that case the edge now cuts off nobody, holds 265 MB, and is sent 8 MiB (one run of a debug build).
+
 **Cost.** Each link keeps up to 64 MiB of pieces for a minute, at both ends.
 
 **Tests.** `a_tree_crosses_to_an_edge_once_and_its_readers_share_it`, and [the first case](../../audit/bugs/edges/xe4_an_edge_cuts_off_a_crowd_of_newcomers.py).

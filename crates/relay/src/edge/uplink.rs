@@ -25,7 +25,8 @@ const SILENT_PINGS: u32 = 8;
 const STALLED_PINGS: u32 = 6;
 /// So is one whose answers have fallen so many pings behind.
 const LAGGING_PINGS: u64 = 40;
-/// Each move doubles those limits, up to so often, so that its load sets off no other. One doubling is
+/// A move doubles those limits, so that its load sets off no other, and each move from a late relay
+/// doubles them again, up to so often. One doubling is
 /// undone for each so many pings on the same link.
 const SETTLING: (u32, u64) = (3, 80);
 /// The pause after every relay has been tried.
@@ -234,7 +235,11 @@ impl Uplink {
                 if link.pings % SETTLING.1 == SETTLING.1 - 1 {
                     self.doublings = self.doublings.saturating_sub(1);
                 }
-                link.ping(now, 1 << self.doublings).unwrap_or_else(|it| self.move_on(now, it));
+                if let Err(fault) = link.ping(now, 1 << self.doublings) {
+                    // Only a relay that was late says that the next may be. One that has closed does not.
+                    self.doublings = SETTLING.0.min(self.doublings + 1);
+                    self.move_on(now, fault);
+                }
             }
             _ => {}
         }
@@ -356,7 +361,7 @@ impl Uplink {
         tracing::warn!(relay = self.search.last, %fault, "leaving the relay");
         self.updates.push_back(Update::Stalled(None));
         self.hush_ends = Some(now + HUSH + handshake_time(self.devices));
-        self.doublings = SETTLING.0.min(self.doublings + 1);
+        self.doublings = self.doublings.max(1);
     }
 
     fn rest(&mut self, now: Instant) {

@@ -1,6 +1,6 @@
 # A repeated `finish-upgrade` left no note
 
-Bug: VO4
+Bug: VO2
 
 Found by: the independent test of the fixes to the operator's tools.
 
@@ -10,4 +10,4 @@ Found by: the independent test of the fixes to the operator's tools.
 
 **Fix.** Every run that ends does.
 
-**Test.** [The first case](../../audit/bugs/pilot/vo4_a_repeated_finish_upgrade_leaves_no_note.py).
+**Test.** [The first case](../../audit/bugs/pilot/vo2_a_repeated_finish_upgrade_leaves_no_note.py).

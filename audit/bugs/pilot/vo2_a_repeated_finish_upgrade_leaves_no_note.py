@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""VO4: `finish-upgrade` is interrupted and repeated, as the guide says. It leaves no note, so `status` misses a later rollback (ZA6).
+"""VO2: `finish-upgrade` is interrupted and repeated, as the guide says. It leaves no note, so `status` misses a later rollback (ZA6).
 
 Set HAWSER_LAST. In the control it is not interrupted.
 """
@@ -20,8 +20,9 @@ def interrupted_finish(site, label="", interrupts=True):
     if interrupts:
         finish = site.spawn("finish", [NEW, "admin", "--federation", site.federation, "finish-upgrade"])
         while finish.poll() is None and site.metric("east-1", "hawser_cluster_version") < 7:
-            time.sleep(0.005)
-        finish.send_signal(signal.SIGINT), note("interrupted:", finish.wait())
+            finish.send_signal(signal.SIGCONT), time.sleep(0.002), finish.send_signal(signal.SIGSTOP), time.sleep(0.15)
+        finish.send_signal(signal.SIGINT), finish.send_signal(signal.SIGCONT)
+        assert finish.wait(), "it ended before the interruption"
     note(site.order("finish-upgrade"))
     ana.say(group, "lost")
     site.stop(*THREE, how=signal.SIGKILL)
