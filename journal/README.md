@@ -408,12 +408,14 @@ Each says whether a fix has been tried since `414cbc76`.
 - [KA23: After several restores, a cluster can wait until disks are emptied by hand](bugs/ka23-after-several-restores-a-cluster-can-wait-until-disks.md)
 - [KA24: After a power cut, a phone whose date is a day fast is refused until the operator answers](bugs/ka24-after-a-power-cut-a-phone-whose-date-is.md)
 - [KA25: A direct conversation whose only seated device is lost waits until that is revoked](bugs/ka25-a-direct-conversation-whose-only-seated-device-is-lost.md)
+- [VP9: A message that waits as `blocked` holds up a link](bugs/vp9-a-blocked-message-holds-up-a-link.md)
 - [KA27: No storm among 24,000 has drained](bugs/ka27-no-storm-among-24000-has-drained.md)
 - [KA28: A rolling upgrade has stalled sends for 5 s](bugs/ka28-a-rolling-upgrade-has-stalled-sends-for-5-s.md)
 - [KA29: A sleeping phone can miss a push if its relay fails, and pushes cover only 4,096 groups](bugs/ka29-a-sleeping-phone-can-miss-a-push-if-its.md)
 - [KA34: An unopened request names its carrier, so `decline --from` can pick the wrong one](bugs/ka34-an-unopened-request-names-its-carrier-so-decline-from.md)
 - [KA38, XF10: A member cannot delete her own message where only admins post](bugs/ka38-a-member-cannot-delete-her-own-message-where-only.md)
 - [KA5: A stolen phone can plant made-up history on its owner's other devices](bugs/ka5-a-phone-that-is-later-revoked-can-plant-made.md)
+- [VP1, VP2, VP3, VP4, VP8: A restored phone is not always corrected](bugs/vp1-a-restored-phone-is-not-always-corrected.md)
 - [KA6: Old images of the relays whose clocks went back too can start a second cluster](bugs/ka6-old-images-of-the-relays-whose-clocks-went-back.md)
 - [XB10: After one tab takes over from another, both offer the same unsent words](bugs/xb10-after-one-tab-takes-over-from-another-both-offer.md)
 - [XB11: Erasing a browser that has a message queued in a frozen group gives the wrong reason](bugs/xb11-erasing-a-browser-that-has-a-message-queued-in.md)
@@ -450,6 +452,10 @@ Each says whether a fix has been tried since `414cbc76`.
 - [YR2: A revocation whose signer the backup lacks stays lost](bugs/yr2-a-revocation-whose-signer-is-lost-stays-lost.md)
 - [WO2: A restart loses the order of succession](bugs/wo2-a-restart-loses-the-order-of-succession.md)
 - [WO1: A 0.2.0 phone's first direct message can fail after the upgrade](bugs/wo1-an-old-phones-offline-direct-message-fails.md)
+- [VR4: `disappear` and `--once` keys are lost when a handle is invited again](bugs/vr4-disappear-is-lost-for-a-handle-that-is-invited-again.md)
+- [VR8: Under `hawser start`, leaps of under three days add up](bugs/vr8-leaps-of-under-three-days-add-up-under-start.md)
+- [VP6: Some formats keep their location](bugs/vp6-some-formats-keep-their-location.md)
+- [VP7: A repeat across the upgrade calls a saved photo unsent](bugs/vp7-a-repeat-across-the-upgrade-calls-a-photo-unsent.md)
 
 ### Fixed
 
@@ -1506,3 +1512,10 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VO3: An interrupted `init` lost its edges](bugs/vo3-an-interrupted-init-lost-its-edges.md)
 - [VO2: A repeated `finish-upgrade` left no note](bugs/vo2-a-repeated-finish-upgrade-left-no-note.md)
 - [VO1: After a rolling restart, an edge waited 6 s for a dead relay](bugs/vo1-an-edge-waited-for-a-dead-relay-after-restarts.md)
+- [VR1: A member who was added late to a restarted group removed its newcomers](bugs/vr1-a-late-member-removed-a-restarted-groups-newcomers.md)
+- [VR2: An old decline or leave undid a later addition at a restart](bugs/vr2-an-old-decline-undid-a-later-addition.md)
+- [VR3: A restart added by name somebody who had gone, past the hold of those who saw her go](bugs/vr3-a-restart-added-a-leaver-past-the-hold.md)
+- [VR5: A second restore of one backup lost an absent member's settings](bugs/vr5-a-second-restore-lost-an-absent-members-settings.md)
+- [VR6: A second restart ended the hold on a removed person](bugs/vr6-a-second-restart-ended-a-hold.md)
+- [VR7: A restart dropped whoever was between phones](bugs/vr7-a-restart-dropped-whoever-was-between-phones.md)
+- [VP5: `attach` damaged files that had no location](bugs/vp5-attach-damaged-files-that-had-no-location.md)
