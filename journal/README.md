@@ -1494,6 +1494,9 @@ Each says whether a fix has been tried since `414cbc76`.
 - [ZG3: Unread messages of an ended conversation do not follow a link](bugs/zg3-unread-messages-of-an-ended-conversation-do-not-follow.md)
 - [ZG4: A linked device's first `read --follow` omits what is unread](bugs/zg4-a-first-follow-omits-what-is-unread.md)
 - [KA17: A captured relay could end a direct conversation by replaying a lifted block](bugs/ka17-a-captured-relay-can-end-a-direct-conversation-by.md)
+- [VO3: An interrupted `init` lost its edges](bugs/vo3-an-interrupted-init-lost-its-edges.md)
+- [VO2: A repeated `finish-upgrade` left no note](bugs/vo2-a-repeated-finish-upgrade-left-no-note.md)
+- [VO1: After a rolling restart, an edge waited 6 s for a dead relay](bugs/vo1-an-edge-waited-for-a-dead-relay-after-restarts.md)
 - [VR1: A member who was added late to a restarted group removed its newcomers](bugs/vr1-a-late-member-removed-a-restarted-groups-newcomers.md)
 - [VR2: An old decline or leave undid a later addition at a restart](bugs/vr2-an-old-decline-undid-a-later-addition.md)
 - [VR3: A restart added by name somebody who had gone, past the hold of those who saw her go](bugs/vr3-a-restart-added-a-leaver-past-the-hold.md)
@@ -1502,7 +1505,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VR7: A restart dropped whoever was between phones](bugs/vr7-a-restart-dropped-whoever-was-between-phones.md)
 - [VP5: `attach` damaged files that had no location](bugs/vp5-attach-damaged-files-that-had-no-location.md)
 - [VO3: An interrupted `init` lost its edges](bugs/vo3-an-interrupted-init-lost-its-edges.md)
-- [VO4: A repeated `finish-upgrade` left no note](bugs/vo4-a-repeated-finish-upgrade-left-no-note.md)
 - [YG1: An addition that is queued with a removal overfills a group](bugs/yg1-an-addition-with-a-removal-overfills-a-group.md)
 - [XB10: After one tab took over from another, both offered the same unsent words](bugs/xb10-after-one-tab-takes-over-from-another-both-offer.md)
 - [XB11: Erasing a browser that had a message queued in a frozen group gave the wrong reason](bugs/xb11-erasing-a-browser-that-has-a-message-queued-in.md)
