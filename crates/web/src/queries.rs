@@ -344,7 +344,7 @@ pub(crate) fn respell(
 ) -> Value {
     let members = group.and_then(|it| phone.device.group(it)).into_iter().flat_map(GroupView::roll);
     let known = HandleSet::from_iter(members.chain(handles));
-    let handle = |name: &String| known.get(name).filter(|it| it != name);
+    let handle = |name: &String| known.get(name).filter(|it| *it != name);
     people.iter().filter_map(|name| Some(json!([name, handle(name)?]))).collect()
 }
 
