@@ -368,6 +368,7 @@ Measurements, soaks and independent checks.
 - [Lost nodes and full restarts before 0.2.0](runs/losses-and-restarts-before-0-2-0.md)
 - [Performance before 0.2.0](runs/performance-before-0-2-0.md)
 - [Three leads were not real](runs/three-leads-were-not-real.md)
+- [The fixes to restarts, people's messages and edges were checked](runs/the-fixes-to-restarts-people-and-edges-were-checked.md)
 
 ## Bugs
 
