@@ -415,7 +415,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [KA27: No storm among 24,000 has drained](bugs/ka27-no-storm-among-24000-has-drained.md)
 - [KA28: A rolling upgrade has stalled sends for 5 s](bugs/ka28-a-rolling-upgrade-has-stalled-sends-for-5-s.md)
 - [KA29: A sleeping phone can miss a push if its relay fails, and pushes cover only 4,096 groups](bugs/ka29-a-sleeping-phone-can-miss-a-push-if-its.md)
-- [KA34: An unopened request names its carrier, so `decline --from` can pick the wrong one](bugs/ka34-an-unopened-request-names-its-carrier-so-decline-from.md)
 - [KA38, XF10: A member cannot delete her own message where only admins post](bugs/ka38-a-member-cannot-delete-her-own-message-where-only.md)
 - [KA5: A stolen phone can plant made-up history on its owner's other devices](bugs/ka5-a-phone-that-is-later-revoked-can-plant-made.md)
 - [VP1, VP2, VP3, VP4, VP8: A restored phone is not always corrected](bugs/vp1-a-restored-phone-is-not-always-corrected.md)
@@ -1505,7 +1504,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VR6: A second restart ended the hold on a removed person](bugs/vr6-a-second-restart-ended-a-hold.md)
 - [VR7: A restart dropped whoever was between phones](bugs/vr7-a-restart-dropped-whoever-was-between-phones.md)
 - [VP5: `attach` damaged files that had no location](bugs/vp5-attach-damaged-files-that-had-no-location.md)
-- [VO3: An interrupted `init` lost its edges](bugs/vo3-an-interrupted-init-lost-its-edges.md)
 - [YG1: An addition that is queued with a removal overfills a group](bugs/yg1-an-addition-with-a-removal-overfills-a-group.md)
 - [XB10: After one tab took over from another, both offered the same unsent words](bugs/xb10-after-one-tab-takes-over-from-another-both-offer.md)
 - [XB11: Erasing a browser that had a message queued in a frozen group gave the wrong reason](bugs/xb11-erasing-a-browser-that-has-a-message-queued-in.md)
@@ -1527,3 +1525,4 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XC3: On full disks, one new phone holds each command of its groups' members for 30 s](bugs/xc3-on-full-disks-one-new-phone-holds-each-command.md)
 - [XL1: A large addition does not end while others change keys](bugs/xl1-a-large-addition-does-not-end-while-others-change.md)
 - [XL9: A long addition starts again with every command](bugs/xl9-a-long-addition-starts-again-with-every-command.md)
+- [KA34: An unopened request named its carrier, so `decline --from` could pick the wrong one](bugs/ka34-an-unopened-request-names-its-carrier-so-decline-from.md)

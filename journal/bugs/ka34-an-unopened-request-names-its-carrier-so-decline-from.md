@@ -1,15 +1,16 @@
-# An unopened request names its carrier, so `decline --from` can pick the wrong one
+# An unopened request named its carrier, so `decline --from` could pick the wrong one
 
 Bug: KA34
 
 Found by: the review of the journal at `598afa08`.
 
-Open: An unopened request names its carrier, so `decline --from` can pick the wrong one.
+**How it showed.** Sam asked to add Ana and went quiet, and Cleo's device committed that. Ana's quota left the request unopened. It was listed as Cleo's, and `decline --from cleo` declined it.
 
-**How it shows.** Sam asks to add Ana and goes quiet, and Cleo's device commits that. Ana's quota leaves the request unopened. It is listed as Cleo's, and `decline --from cleo` declines it.
+**Cause.** An offer named the member who committed the addition. The asker was known only from the Welcome's entry, which an unopened request has not fetched.
 
-**Cause.** An offer names the member who committed the addition. The asker is known only from the Welcome's entry, which an unopened request has not fetched.
+**Fix.** The commit's log entry already had the askers, beside its Welcome. Each node now reads them as it applies that, and keeps the asker with the seat. So offers, their shares and the allowance of pushes all go by who asked. No format changes.
 
-**Not tried.** Sparing unopened requests would stop `decline --from` from clearing a flood, which is what it is for. The relays would have to store the asker with each seat, which changes what the log's entries hold.
+**Cost.** A node parses each Welcome's entry once. A seat that a node of 0.2.0 applied still names its committer there, and in any snapshot from that node.
+The relays keep no adder for a seat that has ended, so such an offer names the group's creator, as before.
 
-**Test.** `declining_from_a_person_spares_an_unopened_request_that_he_only_carried`, expected to fail.
+**Test.** `declining_from_a_person_spares_an_unopened_request_that_he_only_carried` was the expected failure.

@@ -91,16 +91,18 @@ impl Places {
         self.0.iter().filter(move |(_, place)| may_await(place)).map(|(account, _)| *account)
     }
 
-    /// What to log with a commit. `committers` has, by epoch, who began those that are known.
+    /// What to log with a commit. `adders` has who began those that are known, by their owners'
+    /// partitions and their first epochs.
     pub(crate) fn updates(
         &self,
         change: &RollChange,
-        committers: &BTreeMap<u64, DeviceId>,
+        adders: &BTreeMap<(u16, u64), DeviceId>,
     ) -> PlaceUpdates {
         let ended = change.struck.iter().filter(|it| self.0.contains_key(it)).map(|it| (*it, None));
         let changed = |&roll::Place { account, since, next_serial, ref devices, adder, .. }| {
             let earlier = self.as_of(account, since).and_then(|it| it.adder.device());
-            let earlier = earlier.or_else(|| committers.get(&since).copied()).map(Adder::Earlier);
+            let first = || adders.get(&(account.partition(), since)).copied();
+            let earlier = earlier.or_else(first).map(Adder::Earlier);
             let adder = adder.map(Adder::Reserver).or(earlier).unwrap_or(Adder::Unknown);
             (account, Some(Place { since, next_serial, devices: devices[..].into(), adder }))
         };

@@ -58,8 +58,7 @@ impl Default for Quota {
 /// [accept](crate::Device::accept) or [decline](crate::Device::decline).
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct GroupRequest {
-    /// Who asked for the latest addition. Until the group is joined it is the member who committed
-    /// that, by the relay's word.
+    /// Who asked for the latest addition. Until the group is joined, that is only the relay's word.
     pub adder: Peer,
     /// Whether the [`Quota`] is used up, so that a message is fetched only when it is half as old
     /// as the retention period. Accepting fetches all of them at once.

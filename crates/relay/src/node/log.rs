@@ -178,9 +178,8 @@ impl Node {
                         };
                         let later = added.iter().filter(|_| number > 0);
                         let returning = later.filter_map(previous).collect();
-                        let own = |it: &DeviceId| {
-                            Some((*it, self.sequencer.offer_of_place(*it, &offer)?))
-                        };
+                        let own =
+                            |it: &DeviceId| Some((*it, self.sequencer.own_offer(*it, &offer)?));
                         let placed = added.iter().filter(|_| number > 0).filter_map(own).collect();
                         Arc::new(Seating { offer, added, returning, placed, removed })
                     });

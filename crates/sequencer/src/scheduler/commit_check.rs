@@ -194,10 +194,10 @@ impl CommitCheck<'_> {
     /// [overridden](Self::is_overridden) is barred.
     pub(crate) fn places_after(&self, change: &Change) -> PlaceUpdates {
         let devices = change.roll.places.iter().flat_map(|it| &it.devices).chain(&change.removed);
-        let seats = devices.filter_map(|it| self.tip.find_seat(*it));
-        let committers = seats.map(|it| (it.epoch, it.adder)).collect();
+        let seats = devices.filter_map(|it| Some((it.partition(), self.tip.find_seat(*it)?)));
+        let adders = seats.map(|(partition, it)| ((partition, it.epoch), it.adder)).collect();
         let (mut places, vacating) =
-            (self.tip.places.updates(&change.roll, &committers), &change.roll.vacating);
+            (self.tip.places.updates(&change.roll, &adders), &change.roll.vacating);
         let kept = self.logged_targets().filter(|it| vacating.binary_search(it).is_ok());
         let owners = BTreeSet::from_iter(kept.filter_map(|it| self.state.person(it)));
         let kept = places.iter_mut().filter(|(account, _)| owners.contains(account));

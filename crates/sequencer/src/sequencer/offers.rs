@@ -194,10 +194,13 @@ impl Sequencer {
         Seat { group, record, epoch, adder, account, handle, is_origin: true, ..Seat::default() }
     }
 
-    /// The Seat for one of them instead, if it takes a place that was on the roll already.
-    pub fn offer_of_place(&self, device: DeviceId, offer: &Seat) -> Option<Seat> {
+    /// The Seat for one of them instead, if another member asked for it, or it takes a place that was
+    /// on the roll already.
+    pub fn own_offer(&self, device: DeviceId, offer: &Seat) -> Option<Seat> {
         let Seat { group, record, epoch, .. } = *offer;
-        self.place_of(device, group).map(|_| self.offer_to(device, group, record, epoch))
+        let seat = self.state.group(group)?.find_seat(device)?;
+        (seat.adder != offer.adder || self.place_of(device, group).is_some())
+            .then(|| self.offer_to(device, group, record, epoch))
     }
 
     fn offer_to(&self, device: DeviceId, group: GroupId, record: u64, epoch: u64) -> Seat {
@@ -248,7 +251,7 @@ impl Sequencer {
         adder.device().filter(|_| adder.is_reserver() || self.is_replacement(device, group))
     }
 
-    /// That device, or else the one that committed its addition. That is not kept once it has been
+    /// That device, or else the one that asked for its addition. That is not kept once it has been
     /// removed again, so the group's creator then stands in.
     fn adder(&self, device: DeviceId, group: GroupId) -> DeviceId {
         let adder = |group: &crate::state::Group| {

@@ -3,7 +3,7 @@
 //! The leader applies each record to its own copy before proposing it, so that a stale message
 //! never reaches a disk. Every replica applies it again once committed, with the same checks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_protocol::wire::{
     CommitBody, MessageBody, Policy, Reason, Record, Removal, Revocation, Warrants, record::Body,
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::checkpoints::{Checkpoints, MarkKind};
 use crate::entry::Transition;
-use crate::history::EpochDigest;
+use crate::history::{EpochDigest, Welcomes};
 use crate::message_entry::MessageHeader;
 use crate::places::Places;
 use crate::reseats::Reseats;
@@ -30,7 +30,7 @@ pub(crate) struct Seat {
     /// The epoch of its latest message, or its first epoch. No later message may be of an earlier
     /// one, or a newcomer that has read the one could not read the other.
     earliest: u64,
-    /// The author of the record that gave it.
+    /// The member that asked for it, or else the author of the record that gave it.
     pub(crate) adder: DeviceId,
 }
 
@@ -175,7 +175,10 @@ impl Group {
         self.places.apply(&transition.places);
         self.prune_departure();
         let seat = Seat::new(record.number, commit.epoch, commit.committer);
-        self.seats.extend(commit.added.iter().map(|device| (*device, seat)));
+        let welcomes = transition.welcomes.as_ref().and_then(|it| Welcomes::decode(it).ok());
+        let askers = BTreeMap::from_iter(welcomes.into_iter().flat_map(|it| it.adders));
+        let adder = |device| askers.get(device).copied().unwrap_or(commit.committer);
+        self.seats.extend(commit.added.iter().map(|it| (*it, Seat { adder: adder(it), ..seat })));
         // Removals leave tombstones, which make a table double although it holds no more.
         self.seats.shrink_to_fit();
         if let Some(policy) = &transition.policy {

@@ -55,7 +55,6 @@ fn an_addition_that_waits_for_a_carrier_stops_at_a_later_block() {
 
 /// Bug KA34.
 #[test]
-#[should_panic(expected = "another's request is declined")]
 fn declining_from_a_person_spares_an_unopened_request_that_he_only_carried() {
     let (mut world, _) = scene(2);
     let requests = Limit { each: 0, total: 0 };
@@ -69,4 +68,11 @@ fn declining_from_a_person_spares_an_unopened_request_that_he_only_carried() {
     world.run(10_000);
     let is_in = world.view(PEST + 1, group).is_staying(world.id(VICTIM));
     assert!(is_in, "another's request is declined");
+
+    // It is offered again after a restart, and is then its asker's too.
+    world.crash(VICTIM);
+    world.run(10_000);
+    world.phones[VICTIM].device.decline_from(account("stranger0"), world.now_ms).unwrap();
+    world.run(10_000);
+    assert!(world.view(PEST + 1, group).member(world.id(VICTIM)).is_none());
 }

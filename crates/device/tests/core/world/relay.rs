@@ -249,7 +249,7 @@ impl Relay {
                     let (device, sequencer) = (self.sessions[&id].device, &self.host.sequencer);
                     if published.added.contains(&device) {
                         let seat = sequencer.offer_by(published.author, group, record, epoch);
-                        let mut seat = sequencer.offer_of_place(device, &seat).unwrap_or(seat);
+                        let mut seat = sequencer.own_offer(device, &seat).unwrap_or(seat);
                         seat.previous = sequencer.previous_seat(device, group, record);
                         self.tell(id, seat);
                     }
