@@ -1,18 +1,23 @@
-# A roster still makes twins on another device
+# A roster made twins on another device
 
 Bug: ZH6
 
 Found by: the independent test of the fixes to clocks and restarts.
 
-Open: On a clerk's other or next phone, a roster can make a twin of a group that was renamed, or that she is out of if its history has not come. So can her own, if it was renamed before this release.
+Open: A roster can make a twin of a group that was renamed, or that its clerk is out of, on a phone that replaced her lost one with no backup. So can any, if the renaming came before this release.
 
-**How it showed.** As XW1, but the second run is on a device that has run no roster.
+**How it showed.** As XW1, but the second run was on a device that had run no roster.
 
-**Cause.** Each device remembers only the names that its own rosters have used, and the groups that it has itself been in.
+**Cause.** Each device remembered only the names that its own rosters had used, and the groups that it had itself been in.
 
-**Fix.** In part: a roster also refuses the name of a group of which the device has only the history. For a group's earlier names nothing has been built, and two ways were weighed.
+**Fix.** Those [names](../../crates/chat/src/siblings/used_names.rs) now go to her other devices, as mutes do, and into backups. A roster first hears what those have sent. A device that is upgraded begins with the names of the groups that its user administers, as an earlier release's roster noted none.
 
-- A group's id could hold a keyed hash of its first name, which any device could then test. The only secret that linked devices share is their invitation's, so whoever made that could guess names from ids. Relays are not to learn names.
-- The names that rosters have used could travel to her other devices, as mutes do, and go into backups. That is the sound way, and needs a new kind of note between devices.
+**Cost.** About 9 bytes a name, in the store, in a backup, and in one message for each device that she links. A backup has a new kind of parcel, within version 2.
 
-**Tests.** `a_roster_makes_no_twin_of_a_group_that_has_been_renamed_or_that_its_clerk_is_out_of` has that part. `audit/bugs/restores/zh6_a_roster_still_makes_twins.py` is expected to fail.
+**Rejected.** A group's id could hold a keyed hash of its first name. The only secret that linked devices share is their invitation's, so whoever made that could guess names from ids.
+
+**Proof for what is left.** Take a run in which the lost phone made "quay" and it became "quay 4", and one in which it made "quay 4", whose topic then changed. The file names "quay", which the second run must make and the first must not.
+A group keeps only a salted digest of its present name, and the relays may learn no name. So the new phone is given the same in both, and a group that she is out of gives it nothing. Under an earlier release, her own store kept no first name either.
+To refuse every new name on such a phone would end rosters there.
+
+**Tests.** `a_roster_makes_no_twin_on_a_clerks_other_or_next_or_restored_device`. In `audit/bugs/restores/zh6_a_roster_still_makes_twins.py`, the cases that first showed it hold, and those of a replacement are expected to fail.

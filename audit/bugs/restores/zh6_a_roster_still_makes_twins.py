@@ -1,4 +1,4 @@
-"""ZH6: a roster still makes a twin with the removed people in it, on the clerk's other or next phone."""
+"""ZH6: a roster makes a twin with the removed people in it, on a phone that has replaced the clerk's lost one. Her other and next phones make none."""
 from zh_kit import *
 
 
@@ -20,9 +20,13 @@ def story(make, how, where):
     if where == "next":
         phone = link(clerk, "next")
         connect(phone, clerk, phone), phone.must("devices", "revoke", clerk.device)
+    if where == "replacement":
+        phone = Phone(world, "replacement")
+        phone.enrol(invite(world, "clerk", "--another-device"))
+        connect(ben, phone), phone.must("devices", "revoke", clerk.device)
     answer = office.apply(clerk if where == "same" else phone, "--yes")
     twins = [it for it in mal.must("groups") + mal.must("requests") if it["group"] != group]
     expect("XW1, Q128", f"{how}, {where} device: no twin is made", not twins, f"exit {answer.code}, {answer.out[:80]}")
 
 
-main(*(case(f"{how}_{where}", story, how, where) for how in ("renamed", "removed") for where in ("tablet", "next", "same")))
+main(*(case(f"{how}_{where}", story, how, where) for how in ("renamed", "removed") for where in ("tablet", "next", "same", "replacement")))

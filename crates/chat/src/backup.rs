@@ -106,6 +106,7 @@ impl Backup {
         store: &mut S,
     ) -> Result<Option<usize>, S::Error> {
         let Some(&(group, ref outstanding)) = self.groups.front() else {
+            siblings.used_names().into_iter().for_each(|it| self.writer.write(it.to_bytes()));
             self.writer.write(Vec::new());
             return Ok(Some(self.messages));
         };

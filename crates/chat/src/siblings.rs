@@ -13,12 +13,14 @@ mod rechecks;
 mod released;
 mod spans;
 mod unread;
+mod used_names;
 
 use std::collections::BTreeMap;
 
 use hawser_device::internal::{decode, encode};
 use hawser_device::{Device, Event, GroupEvent, GroupView, LoadError, Received, Via};
 use hawser_protocol::limits::{DAY_MS, PERSON_DEVICES};
+use hawser_protocol::text::fingerprint;
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +33,7 @@ use marks::Marks;
 use order::Scope;
 use orders::Orders;
 use rechecks::Rechecks;
+use used_names::UsedNames;
 
 const VERSION: u8 = 2;
 /// How long it rests when the store or the relays have failed it.
@@ -58,6 +61,7 @@ pub struct Siblings {
     claims: Claims,
     marks: Marks,
     rechecks: Rechecks,
+    used_names: UsedNames,
     /// How many times some history could not be sent or fetched, since the user was last told.
     losses: usize,
     #[serde(skip)]
@@ -117,7 +121,11 @@ impl Siblings {
     /// From what was saved, if anything was.
     pub fn load(saved: Option<&[u8]>) -> Result<Self, LoadError> {
         match saved {
-            None => Ok(Self { intake: Intake::after_upgrade(), ..Self::default() }),
+            None => Ok(Self {
+                intake: Intake::after_upgrade(),
+                used_names: UsedNames::after_upgrade(),
+                ..Self::default()
+            }),
             Some([VERSION, rest @ ..]) => decode(rest),
             Some([1, rest @ ..]) => decode::<released::SiblingsV1>(rest).map(Self::from),
             Some([version, ..]) => Err(LoadError::Format((*version).into())),
@@ -219,6 +227,23 @@ impl Siblings {
         self.is_changed |= std::mem::take(&mut self.losses) > 0;
     }
 
+    /// Whether a roster has found or made a group under this name, on any of the user's devices.
+    pub fn has_used_name(&self, name: &str) -> bool {
+        self.used_names.contains(name)
+    }
+
+    /// One has on this device.
+    pub fn note_used_name(&mut self, name: &str) {
+        self.used_names.extend([fingerprint(name)]);
+        self.wake();
+    }
+
+    /// What a backup keeps of those names, if there are any.
+    pub(crate) fn used_names(&self) -> Option<Parcel> {
+        let used_names = self.used_names.fingerprints();
+        (!used_names.is_empty()).then(|| Parcel { used_names, ..Parcel::new(GroupId::default()) })
+    }
+
     /// Has a decline erase the group's earlier history too, if all of that is of the request.
     pub(crate) fn widen_decline(&mut self, device: &Device, entry: &mut Entry) {
         if let Kind::Declined { kept: kept @ None } = &mut entry.kind
@@ -272,7 +297,10 @@ impl Siblings {
                 }
                 GroupEvent::Entered(it) => match &it.via {
                     Via::Commit(change) if change.added.is_empty() => continue,
-                    _ => self.marks.tell_all(),
+                    _ => {
+                        self.marks.tell_all();
+                        self.used_names.tell_all();
+                    }
                 },
                 _ => continue,
             }
@@ -401,6 +429,11 @@ impl Siblings {
         parcel: &Parcel,
         now_ms: u64,
     ) -> Result<Outcome, S::Error> {
+        if !parcel.used_names.is_empty() {
+            self.used_names.extend(parcel.used_names.iter().copied());
+            self.wake();
+            return Ok(Outcome::default());
+        }
         self.is_changed |= self.intake.file(store)?;
         while self.find_stored_gaps(device, store, now_ms)? {}
         if parcel.is_muted {
@@ -435,6 +468,7 @@ impl Siblings {
         store: &mut S,
         turn: &mut Turn,
     ) -> Result<(), S::Error> {
+        self.used_names.advance(device, turn);
         self.rechecks.advance(device, store, &mut self.orders, turn)?;
         // What a parcel may change depends on them. A device that is alone is spared the pass.
         let may_get_parcels = device.own_channels().next().is_some();
@@ -477,6 +511,7 @@ impl Siblings {
                 self.orders.place(from, Scope::Deletions, self.intake.groups(device), now_ms);
             }
             Some(Note::Answered { to }) if to == me => self.orders.handle_answered(from),
+            Some(Note::UsedNames(names)) => self.used_names.extend(names),
             Some(Note::Marks(marks)) => {
                 self.marks.hear(from, marks, channel::spans_in(&received.payload));
             }

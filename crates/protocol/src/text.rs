@@ -16,6 +16,12 @@ use unicode_script::{Script, UnicodeScript};
 
 pub use self::handle_index::HandleIndex;
 
+/// A number for a text's [folded](fold) form. Whoever can guess the text can test it.
+pub fn fingerprint(text: &str) -> u64 {
+    let digest = hawser_mls::hash(&[b"hawser text", fold(text).as_bytes()]);
+    u64::from_be_bytes(std::array::from_fn(|at| digest[at]))
+}
+
 /// What is the same in a text whichever keyboard typed it, and in whichever case.
 ///
 /// This is Unicode's compatibility caseless match (section 3.13 of the standard). It also drops

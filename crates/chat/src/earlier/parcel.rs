@@ -20,6 +20,8 @@ const UNTITLED: u8 = 1;
 const TITLED: u8 = 2;
 /// The same, for a muted conversation. Only a backup has these, as siblings share their mutes otherwise.
 const MUTED: u8 = 3;
+/// It is of no group, and has only `used_names`. Only a backup has one.
+const USED_NAMES: u8 = 0;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Parcel {
@@ -31,6 +33,8 @@ pub(crate) struct Parcel {
     pub(crate) title: Option<Title>,
     #[serde(skip)]
     pub(crate) is_muted: bool,
+    #[serde(skip)]
+    pub(crate) used_names: Vec<u64>,
 }
 
 /// What a conversation is called, for a device that has no seat there.
@@ -86,11 +90,13 @@ pub(super) struct Written {
 
 impl Parcel {
     pub(crate) fn new(group: GroupId) -> Self {
-        Self { group, messages: Vec::new(), deletions: Vec::new(), title: None, is_muted: false }
+        let (messages, deletions, used_names) = Default::default();
+        Self { group, messages, deletions, title: None, is_muted: false, used_names }
     }
 
     pub(crate) fn to_bytes(&self) -> Vec<u8> {
         match &self.title {
+            None if !self.used_names.is_empty() => encode(&(USED_NAMES, &self.used_names)),
             None => encode(&(UNTITLED, self)),
             Some(title) => encode(&(if self.is_muted { MUTED } else { TITLED }, self, title)),
         }
@@ -99,6 +105,10 @@ impl Parcel {
     pub(crate) fn from_bytes(bytes: &[u8]) -> Option<Self> {
         match bytes.split_first()? {
             (&UNTITLED, rest) => decode(rest).ok(),
+            (&USED_NAMES, rest) => {
+                let used_names = decode(rest).ok().filter(|it: &Vec<u64>| !it.is_empty())?;
+                Some(Self { used_names, ..Self::new(GroupId::default()) })
+            }
             (&form @ (TITLED | MUTED), rest) => {
                 let (parcel, title) = decode(rest).ok()?;
                 Some(Self { title: Some(title), is_muted: form == MUTED, ..parcel })

@@ -51,6 +51,8 @@ pub(super) enum Note {
         group: GroupId,
         unread: Unread,
     },
+    /// The fingerprints of some [names](super::used_names).
+    UsedNames(Vec<u64>),
 }
 
 /// How the person has set a group. Two are merged by taking the greater of each field.

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use hawser_client::native::{ClerkSession, Error, Mark};
+use hawser_client::native::{ClerkSession, Error};
 use hawser_client::people_list::{RosterFile, RosterRow};
 use hawser_client::timeline::Operation;
 use hawser_client::{Device, Intent};
@@ -80,6 +80,7 @@ pub(super) async fn apply(args: Args, session: &Session) -> Result<()> {
     let (client, clerk) = (&session.client, args.key.open(session).await?);
     tell_of_queued(session).await?;
     session.catch_up().await?;
+    session.hear_siblings().await?;
     finish_queued(session).await?;
     if !args.dry_run {
         restore_names(&rows, session).await?;
@@ -223,21 +224,17 @@ async fn track_names(
             known.named.entry(fold(&title.name)).or_insert(Err(USED_NAME));
         }
     }
+    let mut found = Vec::new();
     for name in BTreeSet::from_iter(rows.iter().flat_map(|it| &it.groups)) {
-        let mark = name_mark(name, session).await?;
-        match (known.named.entry(fold(name)), session.client.mark(mark).await? > 0) {
+        match (known.named.entry(fold(name)), session.client.has_used_name(name).await?) {
             (Entry::Vacant(entry), true) => _ = entry.insert(Err(USED_NAME)),
             (Entry::Occupied(entry), false) if entry.get().is_ok() && !is_dry_run => {
-                session.client.set_mark(mark, 1).await?;
+                found.push(name.clone());
             }
             _ => {}
         }
     }
-    Ok(())
-}
-
-async fn name_mark(name: &str, session: &Session) -> Result<Mark> {
-    Ok(Mark::RosterName(naming::tag(name, session).await?))
+    Ok(session.client.note_used_names(found).await?)
 }
 
 /// Once anything has been sent or queued, a timeout must not say that nothing was done.
@@ -362,7 +359,6 @@ async fn fill_groups(Plan { people, groups }: &mut Plan, session: &Session) -> R
         let handles = Vec::from_iter(group.newcomers.iter().map(|it| people[*it].handle.clone()));
         let (client, policy, name, id) =
             (client.clone(), policy.clone(), group.name.clone(), group.id);
-        let mark = name_mark(&name, session).await?;
         jobs.push(async move {
             let id = match id {
                 Some(id) => id,
@@ -371,7 +367,7 @@ async fn fill_groups(Plan { people, groups }: &mut Plan, session: &Session) -> R
                     if let Some(why) = problem(client.outcome(creation).await)? {
                         return Ok(Some((why, Default::default())));
                     }
-                    client.set_mark(mark, 1).await?;
+                    client.note_used_names(vec![name]).await?;
                     creation.group
                 }
             };

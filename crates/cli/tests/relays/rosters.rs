@@ -397,6 +397,35 @@ fn a_roster_makes_no_twin_of_a_group_that_has_been_renamed_or_that_its_clerk_is_
     assert!(has_seat());
 }
 
+/// Bug ZH6.
+#[test]
+fn a_roster_makes_no_twin_on_a_clerks_other_or_next_or_restored_device() {
+    let fleet = Fleet::start(1, "");
+    let [hr, _] = ["hr", "ana"].map(|it| Member::enrol(&fleet, it, 0));
+    let file = write(&fleet, "crew.csv", "handle,group\nana,Quay\n");
+    let refuses =
+        |device: &Member| device.fails(&["roster", "apply", &file], 3, "a problem in 1 row");
+    let tablet = crate::earlier::link(&fleet, &hr, "tablet");
+    hr.ok(&["roster", "apply", &file]);
+    hr.ok(&["rename", "Quay", "Quay 4"]);
+    refuses(&tablet);
+    let next = crate::earlier::link(&fleet, &hr, "next");
+    refuses(&next);
+
+    let backup = crate::earlier::back_up(&hr, 0);
+    for device in [&hr, &tablet, &next] {
+        fleet.admin(&["revoke", text(&device.ok(&["status"])[0]["device"])]);
+    }
+    let new = Member::at(&fleet, "new");
+    new.ok(&["enrol", &fleet.invite(&["hr"]).to_code()]);
+    crate::earlier::restore(&new, &backup);
+    // Until it is seated, it makes no group of any name.
+    let ana = Member::at(&fleet, "ana");
+    ana.ok(&["send", text(&ana.ok(&["requests"])[0]["group"]), "hello"]);
+    new.ok(&["show", "Quay 4"]);
+    refuses(&new);
+}
+
 /// Bugs XO1 and ZH2. Gil, Hal and Ida are invited after the backup, so the restore loses their accounts.
 #[test]
 fn after_a_restart_a_roster_brings_back_only_those_whom_the_restore_lost() {

@@ -84,6 +84,21 @@ impl Client {
         self.wait_while(Siblings::is_behind).await
     }
 
+    /// See [`Siblings::has_used_name`]. [Hear the siblings](Self::hear_siblings) first.
+    pub async fn has_used_name(&self, name: &str) -> Result<bool, Error> {
+        let name = name.to_owned();
+        self.handle.command(move |session, _| Ok(session.siblings.has_used_name(&name))).await
+    }
+
+    /// See [`Siblings::note_used_name`].
+    pub async fn note_used_names(&self, names: Vec<String>) -> Result<(), Error> {
+        let noting = self.handle.command(move |session, _| {
+            names.iter().for_each(|it| session.siblings.note_used_name(it));
+            Ok(())
+        });
+        noting.await
+    }
+
     /// See [`Siblings::seatless`].
     pub async fn seatless(&self) -> Result<BTreeMap<GroupId, Title>, Error> {
         self.handle.command(|session, _| Ok(session.siblings.seatless(&session.device))).await

@@ -46,8 +46,6 @@ pub enum Mark {
     ApprovedName(GroupId),
     /// A tag of the person from whom the user has accepted a group, if she named one.
     AcceptedFrom(GroupId),
-    /// 1 once a roster has used a group under the name that has this number.
-    RosterName(u64),
 }
 
 impl Mark {
@@ -59,7 +57,6 @@ impl Mark {
             Self::UntoldInvitation(account) => format!("untold invitation/{account}"),
             Self::ApprovedName(group) => format!("approved name/{group}"),
             Self::AcceptedFrom(group) => format!("accepted from/{group}"),
-            Self::RosterName(tag) => format!("roster name/{tag}"),
         }
     }
 }

@@ -1,0 +1,81 @@
+//! The names under which a person's rosters have found or made groups, on any of her devices.
+//!
+//! A group keeps no note of its earlier names, and a new device none of the groups that she is out of.
+//! So this is all that keeps a roster from making a twin, with everybody who was removed from the first.
+
+use std::collections::BTreeSet;
+
+use hawser_device::{Device, GroupView};
+use hawser_protocol::text::fingerprint;
+use serde::{Deserialize, Serialize};
+
+use super::Turn;
+use super::channel::{self, Note};
+
+/// How many fit in a message with room to spare.
+const AT_ONCE: usize = 4096;
+/// It keeps no more than this.
+const MOST: usize = 16 * AT_ONCE;
+
+/// Their fingerprints. The set only grows.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct UsedNames {
+    all: BTreeSet<u64>,
+    untold: BTreeSet<u64>,
+    /// Whether an earlier release, which noted none, may have run a roster since the groups were last looked at.
+    may_lack_some: bool,
+}
+
+impl UsedNames {
+    pub(super) fn after_upgrade() -> Self {
+        Self { may_lack_some: true, ..Self::default() }
+    }
+
+    pub(super) fn contains(&self, name: &str) -> bool {
+        self.all.contains(&fingerprint(name))
+    }
+
+    pub(super) fn fingerprints(&self) -> Vec<u64> {
+        self.all.iter().copied().collect()
+    }
+
+    /// Those that are news are passed on, as no one channel need hold all her devices.
+    pub(super) fn extend(&mut self, fingerprints: impl IntoIterator<Item = u64>) {
+        for it in fingerprints {
+            if self.all.len() < MOST && self.all.insert(it) {
+                self.untold.insert(it);
+            }
+        }
+    }
+
+    /// A channel has a new member.
+    pub(super) fn tell_all(&mut self) {
+        self.untold.clone_from(&self.all);
+    }
+
+    pub(super) fn advance(&mut self, device: &mut Device, turn: &mut Turn) {
+        if std::mem::take(&mut self.may_lack_some) {
+            let is_own = |it: &GroupView| {
+                let is_admin = it.policy().is_some_and(|it| it.is_admin(device.account()));
+                is_admin && it.is_accepted() && !it.id().is_direct()
+            };
+            self.extend(device.groups().filter(is_own).map(|it| fingerprint(it.latest_name())));
+            turn.is_changed = true;
+        }
+        if self.untold.is_empty() {
+            return;
+        }
+        let shared = channel::usable(device).filter(|it| it.member_count() > 1);
+        let channels = Vec::from_iter(shared.map(|it| (it.id(), it.pending().next().is_none())));
+        // Until a channel's last message has gone, names gather here and not in its outbox.
+        if channels.iter().any(|(_, is_idle)| *is_idle) {
+            for names in Vec::from_iter(std::mem::take(&mut self.untold)).chunks(AT_ONCE) {
+                let payload = Note::UsedNames(names.into()).to_payload();
+                for (channel, _) in &channels {
+                    drop(device.send(*channel, payload.clone(), turn.now_ms));
+                }
+            }
+            turn.note_step();
+        }
+    }
+}
