@@ -1,4 +1,4 @@
-"""KA15: what is sent to a name goes to a contact's group, if the one that is meant has yet to add the sender."""
+"""KA15: what a script sends to a name goes to a contact's group, if the one that is meant has yet to add the sender."""
 
 from kit import expect, main
 from shared.people import pair
@@ -22,4 +22,21 @@ def control(make):
     story(make, True)
 
 
-main(control, first)
+def accepted(make):
+    world, ana, ben, _ = pair(make)
+    wrong = ben.create("Payroll", ana)
+    ana.run("accept", "Payroll")
+    answer = ana.run("send", "Payroll", "for cleo")
+    expect("KA15", "after `accept NAME`, the contact does not get it", ben.texts(wrong) == [], answer)
+
+
+def renamed(make):
+    world, ana, ben, _ = pair(make)
+    wrong = ben.create("Lunch", ana)
+    ana.must("accept", wrong)
+    ben.must("rename", wrong, "Payroll")
+    answer = ana.run("send", "Payroll", "for cleo")
+    expect("KA15", "after a renaming, the contact does not get it", ben.texts(wrong) == [], answer)
+
+
+main(control, first, accepted, renamed)

@@ -159,11 +159,13 @@ impl Which {
         if self.is_id_of(group) || group.is_direct() {
             return Ok(group);
         }
-        let Some(doubt) = session.client.inspect(move |me| unchosen(group, me)).await? else {
+        let can_ask = session.options.can_ask();
+        let Some(doubt) = session.client.inspect(move |me| unchosen(group, can_ask, me)).await?
+        else {
             return Ok(group);
         };
         let doubt = format!("\"{}\" is {doubt}", line(&self.group));
-        if session.options.can_ask() && agrees(&format!("{doubt}. Do you mean that one?"))? {
+        if can_ask && agrees(&format!("{doubt}. Do you mean that one?"))? {
             return Ok(group);
         }
         Err(usage(format!(
@@ -313,11 +315,16 @@ impl Which {
     }
 }
 
-/// What to tell the user of a group, if it may be a stranger's.
-fn unchosen(group: GroupId, me: &Device) -> Option<String> {
+/// What to tell the user of a group, if it may be a stranger's, or a contact's if she can be asked.
+/// Scripts have been promised that those need no accepting.
+fn unchosen(group: GroupId, can_ask: bool, me: &Device) -> Option<String> {
     let group = me.group(group)?;
     match group.request() {
         Some(request) => Some(format!("a request from {}", line(&request.adder.person))),
+        None if can_ask && !group.is_inherited(me.id()) => {
+            let adder = group.adder().filter(|it| it.account != me.account())?;
+            Some(format!("a group that {} added you to", line(&adder.person)))
+        }
         None => group.is_inherited(me.id()).then(|| {
             let people = group.handles();
             format!("a group that you have not accepted, of {}", names(people.iter()))
@@ -409,7 +416,7 @@ pub(super) async fn is_approved(group: GroupId, name: &str, session: &Session) -
 }
 
 /// A number for a name, which only this device can compute: Ed25519 signatures are deterministic.
-pub(super) async fn tag(name: &str, session: &Session) -> Result<u64> {
+async fn tag(name: &str, session: &Session) -> Result<u64> {
     let name = fold(name);
     let sign = move |it: &Device| it.identity().key().sign("hawser approved name", name.as_bytes());
     let signature = session.client.inspect(sign).await?;

@@ -231,3 +231,18 @@ fn a_terminal_is_asked_before_a_name_picks_a_request() {
     chat.press("hello\r");
     ana.expect("Quay", &["Bram de Vries: hello"]);
 }
+
+/// Bug KA15.
+#[test]
+fn a_terminal_is_asked_before_a_name_picks_a_contacts_group_that_she_has_not_written_in() {
+    let fleet = Fleet::start(1, "");
+    let [ana, bram] = pair(&fleet);
+    bram.ok(&["accept", "Quay"]);
+    ana.ok(&["create", "Payroll", "Bram de Vries"]);
+    let chat = Chat::start(bram.plain(&["chat", "Payroll"]));
+    chat.shows("is a group that ana added you to. Do you mean that one?");
+    chat.press("secret\n");
+    chat.shows("nothing was done");
+    bram.ok(&["send", "Payroll", "a script is not asked"]);
+    Chat::start(bram.plain(&["chat", "Payroll"])).shows("> ");
+}
