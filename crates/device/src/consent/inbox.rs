@@ -49,6 +49,8 @@ pub(crate) struct Inbox {
     entering: Option<GroupId>,
     /// The groups that were classified by rosters that may be out of date.
     pub(crate) provisional: BTreeSet<GroupId>,
+    /// Those that were classified by an edge's offer, which no Entry has borne out yet.
+    pub(crate) hearsay: BTreeSet<GroupId>,
     pub(crate) waiting: Waiting,
     pub(crate) hold: RetentionLease,
     /// When the next person or request will have waited long enough.
@@ -254,6 +256,7 @@ impl Inbox {
             groups.remove(&id);
             self.requests.remove(&id);
             self.provisional.remove(&id);
+            self.hearsay.remove(&id);
             self.backlog.exists = true;
         }
     }

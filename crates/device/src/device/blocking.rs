@@ -186,7 +186,7 @@ impl Device {
         let is_kept = match &group.consent {
             // It came before the block, which must not reach the relays without it.
             Consent::Implied(adder) if self.is_surely_blocked(adder.account) => {
-                has_entered || group.is_blank()
+                has_entered || (group.is_blank() && !self.inbox.hearsay.contains(&id))
             }
             Consent::Implied(_) => has_entered && !self.inbox.provisional.contains(&id),
             Consent::Given => has_entered,

@@ -175,6 +175,10 @@ impl Device {
         let consent = group.needs_consent_for(&seat).then(|| self.classify_offer(&seat));
         if consent.is_some() {
             self.inbox.provisional.insert(id);
+            match self.connection.edge() {
+                Some(_) => self.inbox.hearsay.insert(id),
+                None => self.inbox.hearsay.remove(&id),
+            };
         }
         self.tell(id, |group, cx| {
             group.yield_creation(&seat, cx);
@@ -189,11 +193,15 @@ impl Device {
         self.tell_with_shelf(id, |group, shelf, cx| adder = group.handle_entry(entry, shelf, cx));
         let Some(adder) = adder else { return };
         self.inbox.backlog.note_joined();
-        if self.groups[&id].has_later_present_seat() {
+        // An edge's offer may have made it an ordinary group. Only what has been signed can leave it one.
+        let (group, is_hearsay) = (&self.groups[&id], self.inbox.hearsay.remove(&id));
+        let is_unproved = is_hearsay && matches!(group.consent, Consent::Implied(_));
+        if group.has_later_present_seat() && !is_unproved {
             return;
         }
-        let since = self.groups[&id].place_since(self.account());
-        let Some(adder) = self.groups[&id].responsible_for_seat(adder, &self.cx) else { return };
+        let since = group.place_since(self.account());
+        let responsible = group.responsible_for_seat(adder.clone(), &self.cx);
+        let Some(adder) = responsible.or(is_unproved.then_some(adder)) else { return };
         let bytes = match &self.groups[&id].consent {
             Consent::Pending(pending) => pending.bytes,
             Consent::Implied(_) => Some(entry.tree.len()),

@@ -1,5 +1,6 @@
 //! No relay can make a device leave a group (bug K13), and no edge can make it keep one.
 
+use hawser_device::Intent;
 use hawser_protocol::wire::{Answer, Block, BlockList, Policy, Seat, Standing, notice, request};
 
 use super::blocking::{PEST, add_victim, block, create};
@@ -133,4 +134,87 @@ fn what_another_device_has_signed_that_it_keeps_is_believed_through_an_edge() {
     assert!(world.phones[tablet].device.edge().is_some());
     let view = world.view(tablet, group);
     assert!(view.request().is_none() && !view.is_accepted());
+}
+
+/// Bug ZB3.
+#[test]
+fn an_offer_that_an_edge_forges_is_not_kept_when_she_blocks_the_contact_that_it_names() {
+    let mut world = scene_with_edges();
+    let (tablet, group) = (world.enrol_sibling(VICTIM), create(&mut world, PEST, Policy::open()));
+    move_to_edge(&mut world);
+    let (adder, friend) = (world.id(FRIEND), account("p0"));
+    world.intercept =
+        Box::new(|it| matches!(it.kind, Some(request::Kind::Enter(_))).then(Vec::new));
+    let seat = Seat { group, record: 1, epoch: 9, adder, account: friend, ..<_>::default() };
+    world.tell(VICTIM, seat);
+    block(&mut world, VICTIM, "p0");
+    world.run(5000);
+    assert!(!world.phones[tablet].device.has_kept(group, 0));
+}
+
+/// Bug ZB3. The later offer would otherwise be what the group is judged by.
+#[test]
+fn an_edge_that_names_a_contact_and_forges_a_later_offer_leaves_a_request_one() {
+    let mut world = scene_with_edges();
+    let group = create(&mut world, PEST, Policy::open());
+    move_to_edge(&mut world);
+    let (adder, friend) = (world.id(FRIEND), account("p0"));
+    world.tamper = Box::new(move |phone, mut notice| {
+        let (VICTIM, Some(notice::Kind::Seat(seat))) = (phone, &mut notice.kind) else {
+            return vec![notice];
+        };
+        (seat.adder, seat.account) = (adder, friend);
+        let later = Seat { record: seat.record + 1000, epoch: seat.epoch + 1000, ..seat.clone() };
+        vec![notice, later.into()]
+    });
+    world.grant(PEST, group, Intent::Add(vec![world.id(VICTIM)]));
+    world.run(10_000);
+    assert!(world.view(VICTIM, group).request().is_some());
+}
+
+/// Bug ZB3. She accepted her first place, and her tablet is seated in the second by a later commit.
+#[test]
+fn an_edge_that_dates_a_seat_back_leaves_a_request_one() {
+    let mut world = scene_with_edges();
+    let group = create(&mut world, PEST, Policy::open());
+    add_victim(&mut world, PEST, group);
+    super::accept(&mut world, VICTIM, group);
+    world.grant(PEST, group, Intent::Remove(vec![world.id(VICTIM)]));
+    world.settle();
+    let tablet = world.enrol_sibling(VICTIM);
+    world.go_offline(VICTIM);
+    world.refer_to_edge(tablet, 2);
+    world.run(1000);
+    assert!(world.phones[tablet].device.edge().is_some());
+    world.tamper = Box::new(|_, mut notice| {
+        if let Some(notice::Kind::Seat(seat)) = &mut notice.kind {
+            seat.since = Some(0);
+        }
+        vec![notice]
+    });
+    for phone in [VICTIM, tablet] {
+        world.request_change(PEST, group, Intent::Add(vec![world.id(phone)]));
+        world.run(10_000);
+    }
+    assert!(world.view(tablet, group).request().is_some());
+}
+
+/// What is left of bug ZB3.
+#[test]
+#[should_panic(expected = "the edge has passed it off as a contact's")]
+fn an_edge_that_names_a_contact_in_the_group_as_the_asker_leaves_a_request_one() {
+    let mut world = scene_with_edges();
+    let group = create(&mut world, PEST, Policy::open());
+    world.grant(PEST, group, Intent::Add(vec![world.id(FRIEND)]));
+    move_to_edge(&mut world);
+    let friend = world.id(FRIEND);
+    world.tamper = Box::new(move |phone, mut notice| {
+        if let (VICTIM, Some(notice::Kind::Entry(entry))) = (phone, &mut notice.kind) {
+            entry.adder = friend;
+        }
+        vec![notice]
+    });
+    add_victim(&mut world, PEST, group);
+    let is_request = world.view(VICTIM, group).request().is_some();
+    assert!(is_request, "the edge has passed it off as a contact's");
 }
