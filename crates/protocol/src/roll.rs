@@ -72,10 +72,13 @@ impl<'a> Roll<'a> {
 
     /// Whether any member may add a device that has this grant.
     pub fn is_due(self, grant: &Grant, time_ms: u64) -> bool {
-        time_ms <= grant.seat_by_ms()
-            && self.place(grant.account).is_some_and(|place| {
-                place.next_serial <= grant.serial && place.handle == grant.handle
-            })
+        time_ms <= grant.seat_by_ms() && self.is_unspent(grant)
+    }
+
+    /// Whether this grant's owner has a place, in which its serial is not spent.
+    pub fn is_unspent(self, grant: &Grant) -> bool {
+        self.place(grant.account)
+            .is_some_and(|place| place.next_serial <= grant.serial && place.handle == grant.handle)
     }
 
     /// Whether a device that has no seat can have outlasted its key packages, and its owner's place was

@@ -2,7 +2,7 @@
 //!
 //! They ride on the next turn, whoever holds it. If nobody wants one, a member that has
 //! offered is invited, or else the nodes are asked who is online.
-//! One whose invitation the roll calls spent waits for a member that may add anybody.
+//! One whose invitation the roll calls spent or stale waits for a member that may add anybody.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -55,6 +55,8 @@ pub(crate) struct Seating {
 pub(crate) enum Ground {
     /// The roll [says so](Roll::is_due).
     Due,
+    /// It would, but its invitation has gone stale while no member seated it.
+    Overdue,
     /// Its owner's place was reserved while it had no valid key package.
     Reserved,
     /// A later invitation of its owner's was used first.
@@ -73,6 +75,8 @@ pub(crate) struct Seatings {
     present: Found,
     /// Whether a turn of this epoch has carried any.
     handed: bool,
+    /// No device that is [`Ground::Due`] is overdue before this time.
+    fresh_until_ms: u64,
     /// The ticket of the next to come.
     next_ticket: Ticket,
     /// When the nodes were last told that there are some, unless they have since been told otherwise.
@@ -106,6 +110,7 @@ impl Seatings {
     pub(crate) fn add(&mut self, seating: Seating) {
         let grant = &seating.add.certificate.grant;
         let key = (grant.account, grant.serial, seating.add.device);
+        self.fresh_until_ms = self.fresh_until_ms.min(grant.seat_by_ms());
         let known = self.due.remove(&key);
         if known.is_none() {
             self.unfit.remove(&key);
@@ -114,6 +119,22 @@ impl Seatings {
         let ticket = known.map_or(self.next_ticket, |(ticket, _)| ticket);
         self.next_ticket = self.next_ticket.max(ticket + 1);
         self.due.insert(key, (ticket, seating));
+    }
+
+    /// Leaves to members who may add anybody those whose invitations have gone stale.
+    fn note_time(&mut self, now: Now) {
+        let until_ms = now.wall_ms + ForeignAdd::MARGIN_MS;
+        if until_ms <= self.fresh_until_ms {
+            return;
+        }
+        self.fresh_until_ms = u64::MAX;
+        let all = self.due.values_mut().chain(self.unfit.values_mut());
+        for (_, seating) in all.filter(|(_, it)| it.ground == Ground::Due) {
+            match seating.add.certificate.grant.seat_by_ms() {
+                end_ms if end_ms < until_ms => seating.ground = Ground::Overdue,
+                end_ms => self.fresh_until_ms = self.fresh_until_ms.min(end_ms),
+            }
+        }
     }
 
     /// Whether any is due, if it is time to tell the nodes.
@@ -135,6 +156,7 @@ impl Seatings {
         (tree, state): (&Tree, &State),
         now: Now,
     ) -> bool {
+        self.note_time(now);
         let mut useless = Vec::new();
         let mut wanted = self.due.iter().filter(|(_, (ticket, it))| is_wanted(*ticket, it.ground));
         let is_found = wanted.any(|(key, (_, seating))| {
@@ -188,6 +210,7 @@ impl Seatings {
         (tree, state): (&Tree, &State),
         now: Now,
     ) -> Vec<(Ticket, Seating)> {
+        self.note_time(now);
         let (mut chosen, mut stale, mut last) = (Vec::new(), Vec::new(), None);
         let most = offer.map_or(TURN_SEATINGS, Selection::batch);
         let most = if self.handed && task != Task::Add { 0 } else { most };
@@ -226,7 +249,8 @@ impl Seatings {
     fn yields(&self, (account, serial, _): (AccountId, u64, DeviceId), seating: &Seating) -> bool {
         let onward = self.due.range((account, serial, DeviceId::default())..);
         let mut same = onward.take_while(|(key, _)| (key.0, key.1) == (account, serial));
-        seating.ground != Ground::Due && same.any(|(_, (_, it))| it.ground == Ground::Due)
+        let is_first = |it: &Seating| matches!(it.ground, Ground::Due | Ground::Overdue);
+        !is_first(seating) && same.any(|(_, (_, it))| is_first(it))
     }
 
     /// Drops these devices, which are in order, as a commit has added them.
@@ -267,6 +291,7 @@ fn is_still_due(
         && !state.has_ended(add.device)
         && match ground {
             Ground::Due => roll.is_due(grant, until_ms),
+            Ground::Overdue => roll.is_unspent(grant),
             Ground::Reserved => roll.is_reserved_for(&add.certificate, now.wall_ms),
             Ground::PassedOver => roll.may_pass_over(&add.certificate, until_ms),
             Ground::Orphaned => roll.is_vacant_for(grant),

@@ -282,7 +282,7 @@ impl Sequencer {
         {
             (!has_sat()).then_some(Ground::Orphaned)
         } else if next_serial <= grant.serial {
-            None
+            (account.has_first_claim(device) && !has_sat()).then_some(Ground::Overdue)
         } else if place.is_some_and(|it| it.devices.is_empty() && it.adder.is_reserver()) {
             Some(Ground::Reserved)
         } else if is_fresh && self.is_passed_over(account, device) {

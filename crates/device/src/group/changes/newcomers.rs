@@ -135,6 +135,7 @@ pub(in crate::group) fn is_clock_in_the_way(turn: &Turn, cx: &Scope) -> bool {
 /// Drops the devices that this one does not believe to be owed a seat.
 ///
 /// A relay can set the log's time back, so an invitation must also be fresh by the device's own clock.
+/// A stale one rests on the nodes that have [attested](keep_attested) its use, so one node is not enough.
 pub(in crate::group) fn keep_owed(
     turn: &mut Turn,
     roster: &Roster,
@@ -157,6 +158,7 @@ pub(in crate::group) fn keep_owed(
         let Ok(package) = KeyPackage::from_bytes(package) else { return false };
         let owner = Certificate::in_leaf(&package.leaf_node);
         roll.is_due(&owner.grant, time_ms)
+            || (may_add && cx.device.node_count.quorum() > 1 && roll.is_unspent(&owner.grant))
             || (may_add && (roll.is_reserved_for(&owner, time_ms) || is_left_out(&owner)))
     });
 }

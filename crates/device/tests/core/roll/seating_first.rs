@@ -436,7 +436,6 @@ fn on_full_disks_a_seating_holds_only_messages_and_those_say_why() {
 
 /// Bug YP4.
 #[test]
-#[should_panic(expected = "the new phone is passed by")]
 fn a_new_phone_is_seated_however_long_every_member_stays_away() {
     let (mut world, group) = World::with_group(2);
     world.go_offline(0);
@@ -450,4 +449,29 @@ fn a_new_phone_is_seated_however_long_every_member_stays_away() {
     world.run(60_000);
     assert!(is_saved(&world, 0, group));
     assert_eq!(heard_on_return(&mut world, new, group), ["gate 4"], "the new phone is passed by");
+}
+
+/// Bug YP4. Every member holds the others to the date, so only one who may add anybody can seat it.
+#[test]
+fn a_stale_invitations_phone_waits_for_an_admin_where_only_they_add_and_other_senders_are_told() {
+    let mut world = World::new(1);
+    let policy = Policy { add: Who::Admins.into(), admins: vec![account("p0")], ..Policy::open() };
+    let group = world.form_group(3, policy);
+    [0, 2].into_iter().for_each(|phone| world.go_offline(phone));
+    lose(&mut world, 1);
+    let invitation = invite(&mut world, "p1", 1);
+    let wait_ms = invitation.grant.seat_by_ms() - world.now_ms;
+    let new = crate::roll::switch_on(&mut world, invitation);
+    world.skip_days(wait_ms / DAY_MS + 2);
+    world.relay.fail_over();
+    world.send(2, group, "too early");
+    world.go_online(2);
+    world.run(60_000);
+    assert!(is_saved(&world, 2, group));
+    assert_eq!(world.view(2, group).passed_by(), 1);
+
+    world.send(0, group, "gate 4");
+    world.go_online(0);
+    world.run(60_000);
+    assert_eq!(heard_on_return(&mut world, new, group), ["gate 4"]);
 }
