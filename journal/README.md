@@ -443,7 +443,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [KA16: A lying relay could make a device miss messages, with a gap and no alarm](bugs/ka16-a-lying-relay-can-make-a-device-miss-messages.md)
 - [EH1, XF4: A backup brought back deleted messages, and the old words of edited ones](bugs/eh1-a-backup-brings-back-a-deleted-message.md)
 - [EH4: Earlier reactions have no account](bugs/eh4-earlier-reactions-have-no-account.md)
-- [KA4: A sender was not told when a confirmed message passed a new phone by](bugs/ka4-a-sender-is-not-told-when-a-confirmed-message.md)
 - [ZB3: A captured edge can have a device keep a stranger's request](bugs/zb3-an-edge-has-a-device-keep-a-request.md)
 - [BR1: A restart brings back somebody whose removal no connected device saw](bugs/br1-a-restart-misses-an-unwitnessed-removal.md)
 - [XP3: Reads starved the log on the slowest voter](bugs/xp3-reads-starve-the-log-on-the-slowest-voter.md)
@@ -1526,3 +1525,4 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XL9: A long addition starts again with every command](bugs/xl9-a-long-addition-starts-again-with-every-command.md)
 - [KA34: An unopened request named its carrier, so `decline --from` could pick the wrong one](bugs/ka34-an-unopened-request-names-its-carrier-so-decline-from.md)
 - [YP4: A new phone was not seated once its invitation was 30 days stale](bugs/yp4-a-new-phone-is-not-seated-after-its-invitation-is-stale.md)
+- [KA4: A sender was not told when a confirmed message passed a new phone by](bugs/ka4-a-sender-is-not-told-when-a-confirmed-message.md)

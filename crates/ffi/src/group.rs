@@ -51,6 +51,10 @@ pub struct Group {
     /// How its restart stands, if the device knows of one.
     #[uniffi(default = None)]
     pub restart: Option<Restart>,
+    /// How many of the members' new devices could not be seated before this one last wrote, as in a full
+    /// group. They will never get those messages. Look once a message is saved.
+    #[uniffi(default = 0)]
+    pub passed_by: u64,
 }
 
 /// A group's rules.
@@ -138,6 +142,7 @@ impl From<(GroupId, Title)> for Group {
             restart_plan: None,
             restart_warning: None,
             restart: None,
+            passed_by: 0,
         }
     }
 }
@@ -163,6 +168,7 @@ impl From<GroupView<'_>> for Group {
                 .map(|it| RestartPlan { number: it.number, people: it.people }),
             restart_warning: group.restart_warning(),
             restart: group.restart().map(Restart::from),
+            passed_by: group.passed_by() as u64,
             rules: policy.map(|it| view::Rules::of(it, &group.admins()).into()),
         }
     }

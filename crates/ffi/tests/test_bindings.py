@@ -372,6 +372,24 @@ class Bindings(unittest.TestCase):
         self.assertEqual(answers, [False, True])
 
     @scene
+    async def test_a_sender_is_told_of_a_new_device_that_her_message_has_passed_by(self, relays):
+        """Bug KA4. Only the admin could seat the laptop, whose invitation was passed over."""
+        secret = Secret.KEY_FILE(relays.key_file)
+        ada, bram, cleo = [await relays.enrol(it) for it in ("ada", "bram", "cleo")]
+        group = await make_group(ada, "bram", "cleo")
+        await ada.outcome(await ada.set_rules(group, only_admins_add=True))
+        await ada.stop()
+        await cleo.stop()
+        await bram.catch_up()
+        await bram.outcome(await bram.send(group, "Berth 4"))
+        self.assertEqual((await bram.group(group)).passed_by, 0)
+        earlier, later = (relays.run("invite", "cleo", "--another-device") for _ in range(2))
+        for name, invitation in [("tablet", later), ("laptop", earlier)]:
+            await (await Client.enrol(relays.home(name), secret, invitation)).stop()
+        await bram.outcome(await bram.send(group, "Berth 5"))
+        self.assertEqual((await bram.group(group)).passed_by, 1)
+
+    @scene
     async def test_kotlin(self, relays):
         relays.start_bot("echo", await relays.enrol_bot("echo"))
         java = ["java", f"-Djna.library.path={os.environ['BINDINGS']}", "BindingsTestKt", relays.home("jvm")]
