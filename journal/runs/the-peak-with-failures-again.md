@@ -74,3 +74,8 @@ Each survivor compressed its samples at about 135 s, which took about a second. 
 
 Load machines dealt keys in 72, 78 and 90 s, enrolled in 60, 62 and 63 s, and created groups in 82, 83 and 84 s.
 Machines still wait for their links. What is left of the stalls is [N590](../bugs/n590-a-regions-loss-at-the-peak-stalls-sends.md).
+
+## The third run
+
+**The question.** The second run's counters show relays whose devices' packets queued for seconds while heartbeats passed, so that they limited nothing and were referred more devices. Relays now time their writes to devices. That helped four relays on one machine.
+Does it bring the longest sends within 10 s and 20 s, or does it hold every relay's limit down at the peak? Only forty machines fill their links in that way.
