@@ -22,7 +22,6 @@ The reader found the proofs of KA6, FD5 and N61 sound. YF4's does not cover link
 
 ## Leads
 
-- The loop over `Flights::next_turn` may spin, if a group that reports no weight has too much in flight to go on. Three tries did not show it.
 - A phone that was linked by one which the operator had revoked stays valid after a restore.
 - `hawser invite` exits with 0 for a code that has expired by the cluster's time.
 - On a linked device, `read @PERSON --new` once printed two generations in reverse order.

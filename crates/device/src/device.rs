@@ -427,8 +427,12 @@ impl Device {
                 self.groups.entry(id).and_modify(|group| group.set_suspected(false));
                 self.advance_group(id);
             }
-            while let Some(id) = self.cx.link.flights.next_turn(|id| self.groups.contains_key(id)) {
+            // One turn each: a group may queue again without having taken any of the window.
+            for _ in 0..self.cx.link.flights.waiting() {
+                let exists = |id: &GroupId| self.groups.contains_key(id);
+                let Some(id) = self.cx.link.flights.next_turn(exists) else { break };
                 self.advance_group(id);
+                self.cx.link.flights.end_turn();
             }
             self.repeat_by(self.isolation.deadline());
             self.cx.retention.confirm(self.cx.now_ms, &mut self.cx.output);

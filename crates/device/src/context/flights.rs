@@ -55,7 +55,12 @@ impl Flights {
         }
     }
 
-    /// The next group that has waited, if there is room now. Advance it, and then ask again.
+    /// How many groups wait for a turn.
+    pub(crate) fn waiting(&self) -> usize {
+        self.queue.len()
+    }
+
+    /// The next group that has waited, if there is room now. Advance it, and then end its turn.
     /// A group that no longer `exists` has nothing in flight.
     pub(crate) fn next_turn(&mut self, exists: impl Fn(&GroupId) -> bool) -> Option<GroupId> {
         if !self.queue.is_empty() && self.total >= WINDOW_BYTES {
@@ -64,5 +69,9 @@ impl Flights {
         }
         self.turn = self.queue.pop_front_if(|_| self.total < WINDOW_BYTES);
         self.turn.inspect(|group| _ = self.queued.remove(group))
+    }
+
+    pub(crate) fn end_turn(&mut self) {
+        self.turn = None;
     }
 }
