@@ -10,7 +10,6 @@ use futures_util::{StreamExt, stream};
 use hawser_chat::earlier::check_seat_for_files;
 use hawser_chat::preferences::Lifetime;
 use hawser_chat::timeline::{Operation, Position};
-use hawser_chat::without_location;
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Attachment, Text};
 
@@ -28,7 +27,7 @@ pub struct Draft {
     pub text: Text,
     /// `None` for the one that is [set](super::Preference) for the conversation on this device, and 0 for good.
     pub lifetime_s: Option<u32>,
-    /// The bytes of the file that the text describes. A photo or a video goes [`without_location`].
+    /// The bytes of the file that the text describes. A photo or a video goes [without its location](crate::without_location).
     pub file: Option<Bytes>,
 }
 
@@ -37,7 +36,7 @@ impl From<Draft> for Outgoing {
         Self {
             payload: text.into(),
             lifetime: Lifetime::chosen(lifetime_s),
-            file: file.map(without_location),
+            file: file.map(Into::into),
         }
     }
 }

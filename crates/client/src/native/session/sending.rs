@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use hawser_chat::preferences::Lifetime;
+use hawser_chat::without_location;
 use hawser_device::{IntentId, MessageId};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{Payload, Text, payload};
@@ -17,8 +18,20 @@ use crate::native::store::{Store, preferences};
 pub(in crate::native) struct Outgoing {
     pub(in crate::native) payload: Payload,
     pub(in crate::native) lifetime: Lifetime,
-    /// The bytes of the file that its text describes, if they are to be uploaded.
-    pub(in crate::native) file: Option<Bytes>,
+    /// The file that its text describes, if that is to be uploaded.
+    pub(in crate::native) file: Option<File>,
+}
+
+pub(in crate::native) struct File {
+    /// A stored message may describe these bytes, if its release left the location in them.
+    given: Bytes,
+    sent: Bytes,
+}
+
+impl From<Bytes> for File {
+    fn from(given: Bytes) -> Self {
+        Self { sent: without_location(given.clone()), given }
+    }
 }
 
 impl From<Payload> for Outgoing {
@@ -31,7 +44,9 @@ impl Outgoing {
     fn repeats(&self, first: &Payload) -> bool {
         first.words() == self.payload.words()
             && match &self.file {
-                Some(file) => first.as_file().is_some_and(|it| it.describes(file)),
+                Some(File { given, sent }) => {
+                    first.as_file().is_some_and(|it| it.describes(sent) || it.describes(given))
+                }
                 None => first.as_file() == self.payload.as_file(),
             }
     }
@@ -60,7 +75,7 @@ impl DeviceSession {
         }
         let (id, bytes) = match (file, &payload.kind) {
             (Some(file), Some(payload::Kind::Text(text))) => {
-                self.device.send_file(group, text.clone(), &file, now_ms)?
+                self.device.send_file(group, text.clone(), &file.sent, now_ms)?
             }
             _ => {
                 let bytes = payload.to_bytes();
