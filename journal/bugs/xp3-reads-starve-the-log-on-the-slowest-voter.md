@@ -4,8 +4,6 @@ Bug: XP3
 
 Found by: the trace of `peak-loss.toml` on forty relays at `598afa08`.
 
-Open: With a bare majority and one thin link, a crowd that reads other regions' groups has delayed every send by 18 s.
-
 **How it showed.** With 21 of 40 relays left, one of them on a thin link, the mean wait for a quorum rose from 0.2 s to over 20 s once devices began to catch up. The other links had room.
 
 **Cause.** A holder served whatever it was asked for, at up to 64 MiB/s, and readers chose holders by distance alone. The log was one TCP flow among twenty on that link, and every quorum needed it.
@@ -16,5 +14,5 @@ Open: With a bare majority and one thin link, a crowd that reads other regions' 
 
 **Tests.** `a_crowd_does_not_starve_the_log_on_a_thin_link_that_every_quorum_needs`, `a_holder_whose_log_is_delayed_serves_little_and_readers_go_elsewhere`, `history_gets_what_the_log_leaves_of_any_link`, and [the script](../../audit/bugs/peak/xp3_reads_starve_the_log_on_the_slowest_voter.py).
 
-**It has come back.** Home copies had taken most reads out of its script, which now orders the crews' groups abroad and allows 1 s. In one run the mean wait for a quorum was 18.3 s, and every send was acknowledged.
-That was a debug build on a machine with several times more work than cores, and there was no control. So it is not known whether the machine, the groups' place or [the later changes to pacing](xp33-home-copies-are-not-paced.md) caused it. The script is expected to fail.
+**With the groups abroad.** Home copies had taken most reads out of its script, which now orders the crews' groups abroad and allows 1 s. On a quiet machine of its own, with optimised programs, its case `one_thin_link` held in three runs of three, at 0.5 to 0.7 s. Alternating with those, `3cd4e0b6` took 0.4 to 0.5 s.
+One run of a debug build, on a machine with seven times more work than cores, had waited 18.3 s with every send acknowledged. [KA26](ka26-a-relay-that-is-starved-of-processor-keeps-its.md) is the open bug for relays that are short of processor.
