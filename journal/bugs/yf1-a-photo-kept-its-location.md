@@ -21,6 +21,6 @@ Found by: the review of what the guides admit, at `598afa08`.
 
 **Cost.** `attach` no longer sends every file byte for byte. An XMP packet that names a place is emptied whole, as are IPTC records. A PNG loses any metadata that it has compressed.
 
-**What is left.** A maker's own notes, an action camera's track of positions, Matroska and AVI, and what is inside an archive or a document.
+**What is left.** [A maker's own notes, an action camera's track of positions](tf2-a-makers-own-data-keeps-a-location.md), and what is inside an archive or a document.
 
 **Tests.** [`location/tests.rs`](../../crates/chat/src/location/tests.rs), and `a_video_is_sent_without_its_location_and_a_repeat_is_known_for_one` on a real relay.

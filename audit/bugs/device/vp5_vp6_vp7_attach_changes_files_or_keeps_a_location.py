@@ -68,12 +68,19 @@ def located(world, name):
     return path
 
 
+def frames(path):
+    played = subprocess.run(["ffmpeg", "-v", "warning", "-err_detect", "crccheck", "-i", path, "-f", "md5", "-"], capture_output=True, text=True)
+    return (played.stderr + played.stdout).strip()
+
+
 def locations(make):
     world, _, passed = start(make)
-    for name in "control.jpg", "a.jp2", "a.flv", "a.ogv":
+    for name in "control.jpg", "a.jp2", "a.flv", "a.ogv", "a.mkv", "a.webm":
         passed(name, located(world, name).read_bytes())
         left = subprocess.run(["exiftool", "-s", "-GPSLatitude", "-Location", world.folder / f"got-{name}"], capture_output=True, text=True).stdout
         expect("VP6", f"{name} has lost its location", not left, " ".join(left.split()))
+        made, got = (frames(world.folder / f"{it}-{name}") for it in ("made", "got"))
+        expect("VP6", f"{name} decodes as it did", made == got and got.startswith("MD5="), got)
 
 
 def repeat(make):

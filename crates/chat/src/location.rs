@@ -8,6 +8,7 @@
 
 mod exif;
 mod movie;
+mod tags;
 
 use std::str::from_utf8;
 
@@ -19,12 +20,20 @@ use memchr::memmem;
 /// Only so many of each signature are followed up, which bounds the time that any file can take.
 const SIGNATURES: usize = 256;
 /// How the names by which XMP, and a PNG's text, give a place begin, after their namespace.
-const PLACE_NAMES: [&str; 5] = [":GPS", ":Gps", ":City", ":Location", ":Latitude"];
+const PLACE_NAMES: [&str; 7] =
+    [":GPS", ":Gps", ":City", ":Location", ":Latitude", ":Country", "photoshop:State"];
 /// IPTC's datasets for a city, a sublocation, a province, a country and a location's name.
 const IPTC_PLACES: [u8; 5] = [90, 92, 95, 101, 27];
+const JPEG_2000: &[u8] = b"\0\0\0\x0cjP  ";
+const JPEG_XL: &[u8] = b"\0\0\0\x0cJXL ";
 
 /// The file without its location. Any other kind of file is unchanged.
 pub fn without_location(file: Bytes) -> Bytes {
+    if let Some((_, clear)) = tags::CONTAINERS.iter().find(|(start, _)| file.starts_with(start)) {
+        let mut file = Vec::from(file);
+        clear(&mut file);
+        return file.into();
+    }
     if !is_media(&file) {
         return file;
     }
@@ -32,19 +41,24 @@ pub fn without_location(file: Bytes) -> Bytes {
     exif::clear(&mut file);
     clear_xmp(&mut file);
     movie::clear(&mut file);
+    if file.starts_with(JPEG_XL) {
+        movie::clear_compressed(&mut file);
+    } else if file.starts_with(b"RIFF") {
+        tags::clear_avi(&mut file);
+    }
     file.into()
 }
 
 fn is_media(file: &[u8]) -> bool {
     let has =
         |at: usize, signature: &[u8]| file.get(at..).is_some_and(|it| it.starts_with(signature));
-    let starts: [&[u8]; 5] =
-        [b"\xff\xd8\xff", b"\x89PNG", b"GIF8", b"FUJIFILMCCD", b"\0\0\0\x0cJXL "];
+    let starts: [&[u8]; 6] =
+        [b"\xff\xd8\xff", b"\x89PNG", b"GIF8", b"FUJIFILMCCD", JPEG_2000, JPEG_XL];
     let first_box = file.first_chunk().map(|it| u32::from_be_bytes(*it) as usize);
     starts.iter().chain(&exif::SIGNATURES).any(|it| has(0, it))
         || ([b"ftyp", b"moov", b"mdat", b"wide"].iter().any(|it| has(4, *it))
             && first_box.is_some_and(|size| size <= file.len()))
-        || (has(0, b"RIFF") && has(8, b"WEBP"))
+        || (has(0, b"RIFF") && (has(8, b"WEBP") || has(8, b"AVI ")))
 }
 
 fn contains(bytes: &[u8], part: impl AsRef<[u8]>) -> bool {

@@ -48,6 +48,15 @@ fn clear_within(file: &mut [u8], range: Range<usize>, places: &[bool], depth: us
     }
 }
 
+/// JPEG XL has the same boxes, and may compress its Exif and XMP. Those are not read to find out.
+pub(super) fn clear_compressed(file: &mut [u8]) {
+    for (name, body) in Vec::from_iter(boxes(file, 0..file.len())) {
+        if name == *b"brob" && matches!(file[body.clone()].first_chunk(), Some(b"Exif" | b"xml ")) {
+            free(file, body);
+        }
+    }
+}
+
 fn free(file: &mut [u8], body: Range<usize>) {
     file[body.start - 4..body.start].copy_from_slice(b"free");
     file[body].fill(0);

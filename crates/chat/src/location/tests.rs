@@ -128,14 +128,76 @@ fn an_archive_of_photos_is_unchanged() {
 
 #[test]
 fn a_damaged_file_keeps_its_length() {
-    let file = [photo(true), video(true)].concat();
-    for at in 0..file.len() {
-        assert_eq!(without_location(file[..at].to_vec().into()).len(), at);
-        for byte in [0, 8, 0xff] {
-            let damaged = [&file[..at], &[byte], &file[at + 1..]].concat();
-            assert_eq!(without_location(damaged.into()).len(), file.len());
+    let others = [flv, ogg, matroska, avi].map(|build| build(true));
+    for file in others.into_iter().chain([[photo(true), video(true)].concat()]) {
+        for at in 0..file.len() {
+            assert_eq!(without_location(file[..at].to_vec().into()).len(), at);
+            for byte in [0, 8, 0xff] {
+                let damaged = [&file[..at], &[byte], &file[at + 1..]].concat();
+                assert_eq!(without_location(damaged.into()).len(), file.len());
+            }
         }
     }
+}
+
+/// The parts of a tag, or as many spaces.
+fn tag(has_place: bool) -> [Vec<u8>; 2] {
+    [&b"LOCATION"[..], PLACE].map(|it| if has_place { it.to_vec() } else { vec![b' '; it.len()] })
+}
+
+fn flv(has_place: bool) -> Vec<u8> {
+    let [name, value] = tag(has_place);
+    [b"FLV\x01\0\x08", &name.to_ascii_lowercase()[..], b"\x02\0\x18", &value, b"location"].concat()
+}
+
+fn ogg(has_place: bool) -> Vec<u8> {
+    let [name, value] = tag(has_place);
+    // That was computed apart from this code, by RFC 3533.
+    let checksum: u32 = if has_place { 0 } else { 0x5a22_c851 };
+    let header = [&b"OggS"[..], &[0; 18], &checksum.to_le_bytes(), b"\x01\x25"].concat();
+    [&header[..], b"\x21\0\0\0", &name, b"=", &value].concat()
+}
+
+fn matroska(has_place: bool) -> Vec<u8> {
+    let element = |id: &[u8], body: &[u8]| [id, &[0x80 | body.len() as u8], body].concat();
+    let simple = |[name, value]: [Vec<u8>; 2]| {
+        element(b"\x67\xc8", &[element(b"\x45\xa3", &name), element(b"\x44\x87", &value)].concat())
+    };
+    let both = [simple(tag(has_place)), simple([b"TITLE".into(), b"LOCATION".into()])].concat();
+    let checksum = if has_place { b"\xbf\x84sums" } else { b"\xec\x84\0\0\0\0" };
+    let tags = element(b"\x12\x54\xc3\x67", &[checksum, &element(b"ss", &both)[..]].concat());
+    [b"\x1a\x45\xdf\xa3", &tags[..]].concat()
+}
+
+fn avi(has_place: bool) -> Vec<u8> {
+    let chunk: [&[u8]; 3] = if has_place {
+        [b"LOCA", b"\x18\0\0\0", PLACE]
+    } else {
+        [b"JUNK", b"\x18\0\0\0", &[0; 24]]
+    };
+    [b"RIFF\x30\0\0\0AVI LIST\x24\0\0\0INFO", &chunk.concat()[..]].concat()
+}
+
+/// Bug VP6.
+#[test]
+fn so_do_the_formats_that_phones_do_not_write() {
+    for build in [flv, ogg, matroska, avi] {
+        assert_cleared(build);
+    }
+    assert_cleared(|it| [JPEG_2000, &boxed(b"uuid", &[&tiff(false, it)])].concat());
+    assert_cleared(|it| {
+        let exif = if it { boxed(b"brob", &[b"Exif...."]) } else { boxed(b"free", &[&[0; 8]]) };
+        [JPEG_XL, b"\r\n\x87\n", &exif].concat()
+    });
+}
+
+/// Bug TF2.
+#[test]
+#[should_panic(expected = "the track stays")]
+fn an_action_cameras_video_loses_its_track_of_positions() {
+    let samples = boxed(b"mdat", &[b"DEVC\0\x01\0\x20GPS5l\x18\0\x01", PLACE]);
+    let file = without_location([video(false), samples].concat().into());
+    assert!(!contains(&file, PLACE), "the track stays");
 }
 
 /// Bug VP5.
