@@ -7,8 +7,10 @@ use memchr::memmem;
 
 use super::{SIGNATURES, contains};
 
+type Clear = fn(&mut [u8]);
+
 /// How each container's files begin, and what clears them.
-pub(super) const CONTAINERS: [(&[u8], fn(&mut [u8])); 3] =
+pub(super) const CONTAINERS: [(&[u8], Clear); 3] =
     [(b"FLV\x01", clear_flv), (b"OggS\0", clear_ogg), (b"\x1a\x45\xdf\xa3", clear_matroska)];
 
 /// RFC 3533, section 6.
