@@ -12,4 +12,4 @@ Found by: the review of the journal at `598afa08`.
 
 **Cost.** A suspended person's messages wait while somebody is due and no other member is online.
 
-**Test.** `a_suspended_persons_message_waits_until_another_member_has_seated_a_new_phone`, `a_suspended_persons_message_that_waits_for_a_seating_holds_up_no_leave_and_goes_once_she_may_commit`, and the counts in `a_seat_that_keeps_failing_holds_up_one_message_briefly_and_no_other_seat` and `a_full_group_refuses_one_more_and_goes_on_and_can_be_emptied_at_once`. The bindings' is `test_a_sender_is_told_of_a_new_device_that_her_message_has_passed_by`.
+**Test.** `a_suspended_persons_message_waits_until_another_member_has_seated_a_new_phone`, `a_suspended_persons_message_that_waits_for_a_seating_holds_up_no_leave_and_goes_once_she_may_commit`, and the counts in `a_seat_that_keeps_failing_holds_up_one_message_briefly_and_no_other_seat` and `a_full_group_refuses_one_more_and_goes_on_and_can_be_emptied_at_once`. The bindings' is in [`test_bindings.py`](../../crates/ffi/tests/test_bindings.py).

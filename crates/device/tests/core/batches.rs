@@ -79,6 +79,18 @@ fn a_few_hundred_are_added_on_3g_while_keys_change_and_all_read_the_next_message
     }
 }
 
+/// Bug UC1. Her path has a ciphertext for each of the crowd, and takes her over 3 s to send.
+#[test]
+fn a_slow_members_own_commit_to_a_large_fresh_tree_is_made_while_keys_change() {
+    let (mut world, group, people) = with_crowd(1300);
+    world.grant(0, group, Intent::AddPeople(people));
+    on_3g(&mut world);
+    let intent = world.phones[0].device.rename(group, "hall", world.now_ms).unwrap();
+    churn(&mut world, group, intent, 2500, 90_000);
+    let outcome = world.phones[0].outcome(group, intent);
+    assert!(matches!(outcome, Some(Outcome::Done { .. })), "{outcome:?}");
+}
+
 /// Bug XL9. Each run is too short to claim all the key packages.
 #[test]
 fn a_long_addition_goes_on_from_where_the_last_run_ended() {

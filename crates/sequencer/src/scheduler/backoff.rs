@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 
+use super::upload_time::UploadTime;
 use crate::owner::Owner;
 
 /// The time in backoff after one wasted turn, after two, and after any more.
@@ -23,6 +24,7 @@ const MEMORY: Duration = Duration::from_secs(120);
 pub(super) struct TurnBackoff {
     /// How many turns in a row each has wasted, and when its spell ends.
     spells: HashMap<Owner, (usize, Instant)>,
+    upload_time: UploadTime,
 }
 
 impl TurnBackoff {
@@ -46,8 +48,23 @@ impl TurnBackoff {
         self.spells.get(&owner).is_some_and(|(_, until)| now < *until)
     }
 
-    /// How many times the usual lease this person's next should be.
-    pub(super) fn stretch(&self, owner: Owner) -> u32 {
-        self.spells.get(&owner).map_or(1, |(wasted, _)| STRETCH.min(1 << (*wasted).min(8)))
+    /// How long this person's next lease is, if its commit has a path of so many encryptions.
+    pub(super) fn lease(
+        &mut self,
+        owner: Owner,
+        usual: Duration,
+        path: usize,
+        now: Instant,
+    ) -> Duration {
+        self.upload_time.end(now);
+        let Some(&(wasted, until)) = self.spells.get(&owner) else { return usual };
+        match 1 << wasted.min(8) {
+            stretch @ ..STRETCH => usual * stretch,
+            _ => {
+                // Until the spell ends, it yields to anybody.
+                let exclusive = now.max(until)..now + usual * STRETCH;
+                usual * STRETCH + self.upload_time.grant(path, exclusive, now)
+            }
+        }
     }
 }

@@ -30,6 +30,7 @@ mod suspended_proposals;
 mod tree_search;
 mod turned_away;
 mod turns;
+mod upload_time;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -353,14 +354,15 @@ impl CommitScheduler {
             Task::Reseat => turn.reseat = self.reseat_packages(holder, tree, state),
         }
         let blanked = (turn.proposals.len() + turn.remove.len()) * tree.public.depth() as usize;
-        let operations = (tree.path_cost(holder) + blanked).min(tree.public.member_count())
-            + RESEAT_OPERATIONS * (turn.reseat.len() + turn.seat.len());
+        let path = (tree.path_cost(holder) + blanked).min(tree.public.member_count());
+        let operations = path + RESEAT_OPERATIONS * (turn.reseat.len() + turn.seat.len());
         let usual = LEASE + LEASE_PER_OPERATION * operations as u32;
         (turn_terms.remove, turn_terms.removals_only) = (turn.remove.clone(), turn.removals_only);
         (turn_terms.repair, turn_terms.reseat) = (turn.repair, task == Task::Reseat);
         turn_terms.warrant_bytes = turn.warrants.encoded_len();
         turn_terms.packages = turn.reseat.clone();
-        turn.lease_ms = self.turns.lease(member, turn_terms, usual, now.instant).as_millis() as u32;
+        turn.lease_ms =
+            self.turns.lease(member, turn_terms, (usual, path), now.instant).as_millis() as u32;
         self.turns.note_sent(&turn);
         turn
     }

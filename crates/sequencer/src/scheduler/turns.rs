@@ -325,15 +325,15 @@ impl Turns {
             .or_else(|| waiter().map(invite))
     }
 
-    /// Starts a turn that should take this long, and returns how long it may take.
+    /// Starts a turn that should take this long, with such a path. Returns how long it may take.
     pub(super) fn lease(
         &mut self,
         holder: Candidate,
         mut turn_terms: TurnTerms,
-        usual: Duration,
+        (usual, path): (Duration, usize),
         now: Instant,
     ) -> Duration {
-        let lease = usual * self.backoff.stretch(holder.owner);
+        let lease = self.backoff.lease(holder.owner, usual, path, now);
         let due = now + usual / self.attempts.count().clamp(1, HASTE);
         self.phase = Phase::Leased { holder, due, until: now + lease };
         self.leased_at = now;
