@@ -10,7 +10,7 @@ Open: A roster can make a twin of a group that was renamed, or that its clerk is
 
 **Cause.** Each device remembered only the names that its own rosters had used, and the groups that it had itself been in.
 
-**Fix.** Those [names](../../crates/chat/src/siblings/used_names.rs) now go to her other devices, as mutes do, and into backups. A roster first hears what those have sent. A device that is upgraded begins with the names of the groups that its user administers, as an earlier release's roster noted none.
+**Fix.** Those [names](../../crates/chat/src/siblings/used_names.rs) now go to her other devices, as mutes do, and into backups. A roster first hears what those have sent. Each device also [notes the names](uw7-a-roster-made-a-twin-of-a-group-that-was-made-by-hand.md) of the groups that its user administers.
 
 **Cost.** About 9 bytes a name, in the store, in a backup, and in one message for each device that she links. A backup has a new kind of parcel, within version 2.
 

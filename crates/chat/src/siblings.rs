@@ -20,7 +20,6 @@ use std::collections::BTreeMap;
 use hawser_device::internal::{decode, encode};
 use hawser_device::{Device, Event, GroupEvent, GroupView, LoadError, Received, Via};
 use hawser_protocol::limits::{DAY_MS, PERSON_DEVICES};
-use hawser_protocol::text::fingerprint;
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
@@ -121,11 +120,7 @@ impl Siblings {
     /// From what was saved, if anything was.
     pub fn load(saved: Option<&[u8]>) -> Result<Self, LoadError> {
         match saved {
-            None => Ok(Self {
-                intake: Intake::after_upgrade(),
-                used_names: UsedNames::after_upgrade(),
-                ..Self::default()
-            }),
+            None => Ok(Self { intake: Intake::after_upgrade(), ..Self::default() }),
             Some([VERSION, rest @ ..]) => decode(rest),
             Some([1, rest @ ..]) => decode::<released::SiblingsV1>(rest).map(Self::from),
             Some([version, ..]) => Err(LoadError::Format((*version).into())),
@@ -227,14 +222,14 @@ impl Siblings {
         self.is_changed |= std::mem::take(&mut self.losses) > 0;
     }
 
-    /// Whether a roster has found or made a group under this name, on any of the user's devices.
+    /// Whether a group that the user has accepted and administers has had this name, on any of her devices.
     pub fn has_used_name(&self, name: &str) -> bool {
         self.used_names.contains(name)
     }
 
-    /// One has on this device.
+    /// A roster has found or made one under it, of which her other devices may know nothing.
     pub fn note_used_name(&mut self, name: &str) {
-        self.used_names.extend([fingerprint(name)]);
+        self.used_names.tell(name);
         self.wake();
     }
 
@@ -269,6 +264,11 @@ impl Siblings {
         }
         for event in events {
             let Event::Group(group, event) = event else { continue };
+            if let GroupEvent::Entered(_) | GroupEvent::Renamed { .. } = event
+                && let Some(view) = device.group(*group)
+            {
+                self.is_changed |= self.used_names.note_group(device, view);
+            }
             match event {
                 &GroupEvent::Aside { author, is_by_admin, ref bytes } => {
                     if !self.rechecks.hear(*group, (author, is_by_admin), bytes) {

@@ -10,7 +10,6 @@ use super::inbox::Inbox;
 use super::marks::SharedV1;
 use super::order::{Order, Progress, Scope};
 use super::orders::Orders;
-use super::used_names::UsedNames;
 use crate::earlier::{Outstanding, ReleasedIntake};
 use crate::timeline::Position;
 
@@ -29,8 +28,7 @@ impl From<SiblingsV1> for Siblings {
     fn from(SiblingsV1 { intake, invitations, orders, inbox, marks, losses }: SiblingsV1) -> Self {
         let (intake, orders) =
             (intake.into(), Orders(orders.into_iter().map(Order::from).collect()));
-        let (marks, used_names) = (marks.into(), UsedNames::after_upgrade());
-        Self { intake, invitations, orders, inbox, marks, used_names, losses, ..Self::default() }
+        Self { intake, invitations, orders, inbox, marks: marks.into(), losses, ..Self::default() }
     }
 }
 

@@ -1,4 +1,4 @@
-//! The names under which a person's rosters have found or made groups, on any of her devices.
+//! The names that a person's own groups have had: those that she has accepted, and administers.
 //!
 //! A group keeps no note of its earlier names, and a new device none of the groups that she is out of.
 //! So this is all that keeps a roster from making a twin, with everybody who was removed from the first.
@@ -22,13 +22,19 @@ const MOST: usize = 16 * AT_ONCE;
 pub(super) struct UsedNames {
     all: BTreeSet<u64>,
     untold: BTreeSet<u64>,
-    /// Whether an earlier release, which noted none, may have run a roster since the groups were last looked at.
-    may_lack_some: bool,
+    /// Whether all the groups have been looked at since the device was loaded.
+    #[serde(skip)]
+    has_looked: bool,
 }
 
 impl UsedNames {
-    pub(super) fn after_upgrade() -> Self {
-        Self { may_lack_some: true, ..Self::default() }
+    /// Notes a group's present name, if it is the user's own. Her other devices there see that for
+    /// themselves. Returns whether it is news.
+    pub(super) fn note_group(&mut self, device: &Device, group: GroupView) -> bool {
+        let is_admin = || group.policy().is_some_and(|it| it.is_admin(device.account()));
+        let is_own = group.is_accepted() && !group.id().is_direct() && is_admin();
+        let name = group.name();
+        is_own && !name.is_empty() && self.all.len() < MOST && self.all.insert(fingerprint(name))
     }
 
     pub(super) fn contains(&self, name: &str) -> bool {
@@ -48,19 +54,19 @@ impl UsedNames {
         }
     }
 
+    pub(super) fn tell(&mut self, name: &str) {
+        self.extend([fingerprint(name)]);
+        self.untold.insert(fingerprint(name));
+    }
+
     /// A channel has a new member.
     pub(super) fn tell_all(&mut self) {
         self.untold.clone_from(&self.all);
     }
 
     pub(super) fn advance(&mut self, device: &mut Device, turn: &mut Turn) {
-        if std::mem::take(&mut self.may_lack_some) {
-            let is_own = |it: &GroupView| {
-                let is_admin = it.policy().is_some_and(|it| it.is_admin(device.account()));
-                is_admin && it.is_accepted() && !it.id().is_direct()
-            };
-            self.extend(device.groups().filter(is_own).map(|it| fingerprint(it.latest_name())));
-            turn.is_changed = true;
+        if !std::mem::replace(&mut self.has_looked, true) {
+            device.groups().for_each(|it| turn.is_changed |= self.note_group(device, it));
         }
         if self.untold.is_empty() {
             return;

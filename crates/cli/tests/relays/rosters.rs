@@ -397,6 +397,17 @@ fn a_roster_makes_no_twin_of_a_group_that_has_been_renamed_or_that_its_clerk_is_
     assert!(has_seat());
 }
 
+/// Bug UW7.
+#[test]
+fn a_roster_makes_no_twin_of_a_renamed_group_that_no_roster_had_used() {
+    let fleet = Fleet::start(1, "");
+    let [hr, _] = ["hr", "ana"].map(|it| Member::enrol(&fleet, it, 0));
+    hr.ok(&["create", "Quay"]);
+    hr.ok(&["rename", "Quay", "Quay 4"]);
+    let file = write(&fleet, "crew.csv", "handle,group\nana,Quay\n");
+    hr.fails(&["roster", "apply", &file], 3, "a problem in 1 row");
+}
+
 /// Bug ZH6.
 #[test]
 fn a_roster_makes_no_twin_on_a_clerks_other_or_next_or_restored_device() {
