@@ -10,4 +10,4 @@ Found by: the independent test of the clients after `598afa08`.
 
 **Fix.** Every read of a group's store follows it too, and a reader that finds nothing keeps its place, in case the group moves to one that has entries. An event still has the new id, in its ticket too, so wait for a ticket with `outcome`.
 
-**Test.** `audit/bugs/clients/ww2_a_conversations_first_id_reads_nothing.py`.
+**Test.** `audit/bugs/clients/ww2_uw8_a_conversations_first_id_reads_nothing.py`.

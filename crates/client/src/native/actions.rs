@@ -15,6 +15,7 @@ impl Client {
         let clock = self.clock(wall_ms());
         // A later call could pass between two commands.
         let acting = self.handle.command(move |session, store| {
+            let group = session.device.moved_to(group);
             let target = match action.target() {
                 Some(record) => store.messages(|it| it.get(group, record, clock))?,
                 None => None,

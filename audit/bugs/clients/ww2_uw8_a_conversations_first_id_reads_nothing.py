@@ -1,9 +1,10 @@
-"""WW2: once a direct conversation that was begun offline has moved, its first id sends but reads nothing."""
+"""WW2, UW8: once a direct conversation that was begun offline has moved, its first id sends but reads nothing."""
 
 import asyncio
 import time
 
 from yc_kit import attempt, relays, reopen
+from hawser import HawserError
 from kit import expect, main, offline, within
 from shared.commands import collect, has, spawn
 from shared.people import gather
@@ -40,6 +41,13 @@ def by_bindings(make, has_started_cold):
         history, unread = [it.text for it in await ana.history(group)], await ana.unread(group)
         expect("R122 Q96", f"{how}: `history` and `unread` have the reply", (history, unread) == (["reply", "hello"], 1), (history, unread))
         expect("Q94", f"{how}: `events` for that group gives any", await attempt(ana.events(0, group), 5) != "hangs")
+        own = (await ana.history(group))[-1].record
+        for call in ana.edit(group, own, "hullo"), ana.react(group, own, "+"), ana.delete(group, own):
+            try:
+                got = await asyncio.wait_for(ana.outcome(await call), 60) and "done"
+            except HawserError as error:
+                got = error
+            expect("UW8", f"{how}: `{call.__name__}` finds the message", got == "done", got)
         await ana.stop()
 
     asyncio.run(run())
