@@ -1531,3 +1531,4 @@ Each says whether a fix has been tried since `414cbc76`.
 - [UC1: In a large group, a slow admin's own commit never won](bugs/uc1-a-slow-admins-commit-never-won.md)
 - [UW7: A roster made a twin of a renamed group that was made by hand](bugs/uw7-a-roster-made-a-twin-of-a-group-that-was-made-by-hand.md)
 - [UW8: A direct conversation's first id found no message to change](bugs/uw8-a-conversations-first-id-found-no-message-to-change.md)
+- [UW9: A departing device never caught up once its sibling was revoked](bugs/uw9-a-departing-device-kept-asking-for-a-removal.md)

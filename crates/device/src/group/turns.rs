@@ -219,10 +219,12 @@ impl Turns {
         let is_own = |it: &DeviceId| {
             member.roster.peer(*it).is_some_and(|it| it.account == cx.device.identity.account())
         };
-        agenda.remove.extend(member.revoked.devices().filter(is_own));
+        // A device that is departing gets no turn, so it can add nothing to what the log has.
+        let is_wanted = |it: &DeviceId| !(is_departing && removals.is_departing(*it));
+        agenda.remove.extend(member.revoked.devices().filter(is_own).filter(is_wanted));
         let (policy, me) = (member.roster.policy().sparing_admins(), cx.device.identity.account());
         let impostors = member.unlisted.impostors().filter(|it| policy.may_remove(me, it.account));
-        agenda.remove.extend(impostors.map(|it| it.device));
+        agenda.remove.extend(impostors.map(|it| it.device).filter(is_wanted));
         // The relay may refuse newcomers to a group that is nearly full, and no removal may fail with them.
         let removes = !(agenda.remove.is_empty() && agenda.strike.is_empty())
             || turn.as_ref().is_some_and(|it| it.warrants != Warrants::default());

@@ -238,6 +238,24 @@ fn a_founder_that_is_lost_before_it_has_added_anybody_locks_nobody_out() {
     assert_eq!(world.phones[new].heard(id), ["again"]);
 }
 
+/// Bug UW9. The other person stays away, so nobody can commit either removal.
+#[test]
+fn a_device_is_settled_in_a_conversation_that_its_sibling_has_ended_before_revoking_itself() {
+    let mut world = scene(1);
+    let laptop = world.enrol_sibling(ANA);
+    let id = say(&mut world, ANA, "bo", "one");
+    say(&mut world, BO, "ana", "two");
+    world.go_offline(BO);
+    world.request_change(ANA, id, Intent::Leave);
+    world.run(10_000);
+    let old = world.id(ANA);
+    world.phones[ANA].device.revoke(old, world.now_ms);
+    world.run(10_000);
+    world.crash(laptop);
+    world.run(10_000);
+    assert!(world.phones[laptop].device.is_group_settled(id));
+}
+
 /// Bug KA25.
 #[test]
 #[should_panic(expected = "the conversation waits for a lost phone")]
