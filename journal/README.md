@@ -1505,7 +1505,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VR6: A second restart ended the hold on a removed person](bugs/vr6-a-second-restart-ended-a-hold.md)
 - [VR7: A restart dropped whoever was between phones](bugs/vr7-a-restart-dropped-whoever-was-between-phones.md)
 - [VP5: `attach` damaged files that had no location](bugs/vp5-attach-damaged-files-that-had-no-location.md)
-- [VO3: An interrupted `init` lost its edges](bugs/vo3-an-interrupted-init-lost-its-edges.md)
 - [YG1: An addition that is queued with a removal overfills a group](bugs/yg1-an-addition-with-a-removal-overfills-a-group.md)
 - [XB10: After one tab took over from another, both offered the same unsent words](bugs/xb10-after-one-tab-takes-over-from-another-both-offer.md)
 - [XB11: Erasing a browser that had a message queued in a frozen group gave the wrong reason](bugs/xb11-erasing-a-browser-that-has-a-message-queued-in.md)
@@ -1527,3 +1526,4 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XC3: On full disks, one new phone holds each command of its groups' members for 30 s](bugs/xc3-on-full-disks-one-new-phone-holds-each-command.md)
 - [XL1: A large addition does not end while others change keys](bugs/xl1-a-large-addition-does-not-end-while-others-change.md)
 - [XL9: A long addition starts again with every command](bugs/xl9-a-long-addition-starts-again-with-every-command.md)
+- [TK1: A device that enrols beside a sibling is not told of it](bugs/tk1-a-device-that-enrols-misses-a-siblings-entry.md)

@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_protocol::wire::{Busy, Follow, Hello, Notice, notice};
+use hawser_protocol::wire::{Busy, DeviceList, Follow, Hello, Notice, notice};
 use hawser_protocol::{DeviceId, GroupId, MessageView, chunks};
 
 use super::lanes::{Backlog, Lane, Lanes};
@@ -107,6 +107,9 @@ pub(super) struct Session {
     pub(super) is_restarted: bool,
     /// The node has answered its Hello with "not now".
     pub(super) is_put_off: bool,
+    /// The latest entry of its account's list that came before the answer to its Hello. That answer is
+    /// the leader's if the device is enrolling, and so may be older.
+    pub(super) early_entry: Option<Box<DeviceList>>,
     /// Its device uses push, so the leader must be told when it ends.
     pub(super) owes_sleep: bool,
     /// Its device has said that its link is slow.
@@ -173,6 +176,7 @@ impl Session {
             is_queued: false,
             is_restarted: false,
             is_put_off: false,
+            early_entry: None,
             owes_sleep: false,
             is_slow: false,
             is_rationed: false,

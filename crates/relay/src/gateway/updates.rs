@@ -7,7 +7,8 @@ use bytes::Bytes;
 use hawser_protocol::limits::MESSAGE_BYTES;
 use hawser_protocol::packed::Recipient;
 use hawser_protocol::wire::{
-    Follow, Notice, Offers, Reason, Relay, Relays, Retention, Seat, Subject, notice::Kind,
+    DeviceList, Follow, Notice, Offers, Reason, Relay, Relays, Retention, Seat, Subject,
+    notice::Kind,
 };
 use hawser_protocol::{About, DeviceId, GroupId, relays_digest};
 use hawser_sequencer::{MessageRun, Now};
@@ -234,6 +235,9 @@ impl Gateway {
             (Some(Kind::Recovery(_)), Phase::Greeting(_)) if session.outbox.is_empty() => {
                 return self.tell(now, id, notice);
             }
+            (Some(Kind::DeviceList(list)), Phase::Greeting(_)) => {
+                return session.early_entry = Some(Box::new(DeviceList::clone(list)));
+            }
             (Some(Kind::Ready(_) | Kind::Recovery(_)), _) | (_, Phase::Greeting(_)) => return,
             // The device will notice the gap, and ask.
             (Some(Kind::DeviceList(_)), _) if backed_up => return,
@@ -268,6 +272,7 @@ impl Gateway {
         session.usage = Usage::new(now.instant);
         self.stats.greetings += 1;
         let offers_id = u64::from(session.versions.in_force >= hawser_protocol::V7);
+        let mut early_entry = session.early_entry.take();
         // It is added here, or a change could fall between the node's answer and the session's opening.
         if let Some(Kind::Ready(ready)) = &mut ready.kind {
             ready.retention = self.retention.clone().map(Box::new);
@@ -277,8 +282,12 @@ impl Gateway {
             (ready.idle_s, ready.offers_id) = (self.settings.limits.idle_s, offers_id);
             session.owes_sleep = ready.push_subscribed;
             session.outbox.recipient = Recipient { device: caller.device, ready_ms: ready.time_ms };
+            early_entry.take_if(|it| it.from < ready.list.from + ready.list.entries.len() as u64);
         }
         self.tell(now, caller.session, ready);
+        if let Some(entry) = early_entry {
+            self.tell(now, caller.session, (*entry).into());
+        }
         self.make_room(now, caller.session);
         if ![0, self.relays.1].contains(&hello.relays) && !self.relays.0.relays.is_empty() {
             self.tell(now, caller.session, self.relays.0.clone().into());

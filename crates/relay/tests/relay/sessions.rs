@@ -5,8 +5,8 @@ use std::time::Duration;
 use hawser_mls::SigningKey;
 use hawser_protocol::wire::Reason::{self, *};
 use hawser_protocol::wire::{
-    Ask, Challenge, Credit, Enter, Entry, Fetch, Follow, Hello, Lookup, Notice, Ping, Pong, Ready,
-    Referral, Removal, Resumed, Retry, Sleep, Stalled, Subject, notice::Kind,
+    Ask, Challenge, Credit, DeviceList, Enter, Entry, Fetch, Follow, Hello, Lookup, Notice, Ping,
+    Pong, Ready, Referral, Removal, Resumed, Retry, Sleep, Stalled, Subject, notice::Kind,
 };
 use hawser_protocol::{About, Authority, Ending, GroupId};
 use hawser_relay::gateway::{Lane, Limits};
@@ -89,6 +89,27 @@ fn nothing_is_passed_on_before_ready() {
         assert_dismissed(&mut rig, id, Subject::Connection, Invalid);
     }
     assert_eq!(rig.passed_on, []);
+}
+
+/// Bug TK1.
+#[test]
+fn an_entry_of_the_device_list_that_overtakes_a_ready_follows_it_unless_it_is_in_it() {
+    let list =
+        |from, count| DeviceList { from, entries: vec!["e".into(); count], ..<_>::default() };
+    for (in_ready, expected) in [(3, vec![list(3, 1)]), (4, vec![])] {
+        let mut rig = Rig::new(Limits::default(), 1);
+        let ana = rig.identity();
+        let id = rig.dial(&ana, Vec::new(), PLENTY);
+        let Some(Command::Request(caller, _)) = rig.gateway.poll_command(rig.now) else { panic!() };
+        let ready = Ready { list: list(0, in_ready), ..Ready::default() };
+        rig.gateway.handle_update(rig.now, Update::Push(ana.device(), Box::new(list(3, 1).into())));
+        rig.gateway.handle_update(rig.now, Update::Notify(caller, Box::new(ready.into())));
+        rig.settle();
+        let told = rig.take(id);
+        assert!(matches!(told[0].kind, Some(Kind::Ready(_))));
+        let lists = told.into_iter().filter(|it| matches!(it.kind, Some(Kind::DeviceList(_))));
+        assert!(lists.eq(expected.into_iter().map(Notice::from)));
+    }
 }
 
 #[test]
