@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hawser_client::{DirectState, GroupEvent, Outcome, Person, Status};
+use hawser_client::{DirectState, Event, GroupEvent, Outcome, Person, Status};
 use hawser_protocol::wire::Reason;
 use hawser_protocol::{AccountId, GroupId};
 
@@ -49,7 +49,7 @@ impl People {
         let Wishes { pairs, messages, starts, leaves, .. } = &mut self.wishes;
         for (phone, from) in Vec::from_iter(starts.iter().map(|it| (it.0, it.1))) {
             let device = &world.phones[phone].device;
-            let (to, is_saved) = (device.moved_to(from), device.is_account_settled());
+            let (to, is_saved) = (moved_to(world, phone, from), device.is_account_settled());
             if to == from || !(is_saved || device.rejection().is_some()) {
                 continue;
             }
@@ -200,4 +200,15 @@ impl People {
         }
         Ok(())
     }
+}
+
+/// Where a phone's queue has gone. Its device forgets that once it is offered a seat in the first group.
+fn moved_to(world: &World, phone: usize, from: GroupId) -> GroupId {
+    let (device, diary) = (&world.phones[phone].device, &world.phones[phone].diary);
+    let follow = |at, (_, event): &(u64, Event)| match event {
+        Event::Group(group, GroupEvent::Moved(to)) if *group == at => *to,
+        _ => at,
+    };
+    let remembered = Some(device.moved_to(from)).filter(|it| *it != from);
+    remembered.unwrap_or_else(|| diary.events.iter().fold(from, follow))
 }

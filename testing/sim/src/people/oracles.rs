@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hawser_client::{DirectState, GroupEvent, Outcome, Status};
+use hawser_client::{GroupEvent, Outcome, Status};
 use hawser_protocol::wire::Reason;
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 
@@ -36,8 +36,7 @@ impl People {
                     );
                     let is_shown =
                         other.groups().any(|it| it.id() == group && it.status() != Status::Removed)
-                            && other.group(group).and_then(|it| it.direct_state())
-                                != Some(DirectState::AwaitingSeat);
+                            && !other.group(group).is_some_and(|it| it.awaits_seat());
                     // A paused request has yet to read that its seat has ended.
                     let is_paused =
                         other.group(group).and_then(|it| it.request()).is_some_and(|it| it.paused);

@@ -8,7 +8,8 @@ use hawser_client::{Batch, Config, Device, Event};
 use hawser_mls::rand_core::SeedableRng;
 use hawser_protocol::wire::Reason;
 use hawser_protocol::wire::{
-    Chunk, Entry, Invitation, Message, Range, Record, RelayFrame, chunk::Rest, notice::Kind,
+    Chunk, Entry, Federation, Invitation, Message, NodeCount, Range, Record, RelayFrame,
+    chunk::Rest, notice::Kind,
 };
 use hawser_protocol::{AccountId, Clerk, Terms};
 use rand_chacha::ChaCha20Rng;
@@ -112,7 +113,14 @@ impl World {
             ..terms
         };
         let mut rng = ChaCha20Rng::from_seed(self.dice.seed());
-        self.authority.invite(self.federation.clone(), terms, &mut rng).expect("the name is sound")
+        self.authority.invite(self.federation_now(), terms, &mut rng).expect("the name is sound")
+    }
+
+    /// `hawser invite` does not count nodes that have gone.
+    fn federation_now(&self) -> Federation {
+        let nodes = self.configured.len().min(self.shape.nodes) as u32;
+        let count = NodeCount { nodes, ..NodeCount::default() };
+        Federation { node_count: Some(count), ..self.federation.clone() }
     }
 
     /// A clerk's invitation for a new person, who takes the inviter as a contact.
@@ -126,7 +134,7 @@ impl World {
             ..Terms::new(AccountId::from_seed(person, &[]), person, now_ms)
         };
         clerk
-            .invite(self.federation.clone(), terms, Some(inviter), &mut rng)
+            .invite(self.federation_now(), terms, Some(inviter), &mut rng)
             .expect("the name is sound")
     }
 
@@ -307,6 +315,7 @@ impl World {
                 }
                 if phone.hangs_up_ms.take_if(|time_ms| *time_ms <= now_ms).is_some() {
                     let online = phone.online;
+                    self.coverage.hit("fault: a connection that brought no record ends");
                     self.set_online(index, false);
                     self.set_online(index, online);
                     return Ok(());
@@ -339,6 +348,9 @@ impl World {
                         *phone.diary.downloaded.entry(group).or_default() += notice.encoded_len();
                     }
                     match notice {
+                        Kind::Head(it) if it.suspended => {
+                            self.coverage.hit("device: a relay suspends a long backlog");
+                        }
                         Kind::Refusal(it)
                             if matches!(it.reason(), Reason::Held | Reason::RolledBack) =>
                         {
