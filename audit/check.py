@@ -21,7 +21,7 @@ send's `file` (its hash), and these events.
     revoked                             Its revocation was confirmed.
     asked      person, answer           The group's only request to add them was done, failed, moot or unanswered.
     carried    person                   Another member added them while the asker was away.
-    trusted    relays, deed, lacking    One of these was ready and lacked so many fragments, or served and lacked so many entries.
+    trusted    relays, deed, lacking    One of these was ready and lacked so many fragments, or voted or served and lacked so many entries.
     rationed   taken, due               So many messages got past a spent quota as relays restarted.
 """
 

@@ -163,9 +163,10 @@ def additions(it, history):
 
 
 def readiness(it, history):
-    ready, served = (it.find("trusted", lambda event: event["deed"] == deed) for deed in ("ready", "served"))
+    ready, served, voted = (it.find("trusted", lambda event: event["deed"] == deed) for deed in ("ready", "served", "voted"))
     yield "a relay is ready without its share", "readiness", it.swap(ready, dict(ready, lacking=1))
     yield "a relay serves from logs that are behind", "readiness", it.swap(served, dict(served, lacking=1))
+    yield "a relay votes with a log that is behind", "readiness", it.swap(voted, dict(voted, lacking=1))
 
 
 def quota(it, history):

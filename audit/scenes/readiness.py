@@ -1,4 +1,4 @@
-"""Repair is slow, and two disks at a time are lost. Both relays vote, but neither may serve until its logs
+"""Repair is slow, and two disks at a time are lost. Neither relay may vote or serve until its logs
 have caught up, or be ready until it has its share again."""
 
 import json
@@ -17,9 +17,13 @@ def pieces(relay):
     return {(path.parts[-3], path.name.split("-")[0]) for path in fragments}
 
 
+def shards(relay):
+    return json.loads(relay.get("/status") or "{}").get("shards", [])
+
+
 def applied(relay):
     """How far it has applied each shard's log, if it answers."""
-    return {it["shard"]: it["applied"] for it in json.loads(relay.get("/status") or "{}").get("shards", [])}
+    return {it["shard"]: it["applied"] for it in shards(relay)}
 
 
 def play(port, relays, draw):
@@ -37,10 +41,15 @@ def play(port, relays, draw):
     def trust(deed, relay, lacking):
         prober.note(probe, "trusted", relays=[relay.name], deed=deed, lacking=lacking)
 
+    def shortfall(indexes):
+        return sum(max(0, logs.get(shard, 0) - index) for logs in committed for shard, index in indexes.items())
+
     def is_back(relay):
         """Logs and disks are looked at after the deed, which can only favour the relay."""
+        if logged := {it["shard"]: it["last_index"] for it in shards(relay) if it["voter"]}:
+            trust("voted", relay, shortfall(logged))
         if any(relay.counts("greetings_total", "live_deliveries_total", "history_deliveries_total")) and (now := applied(relay)):
-            trust("served", relay, sum(max(0, index - now[shard]) for logs in committed for shard, index in logs.items()))
+            trust("served", relay, shortfall(now))
         if ready := relay.ready():
             trust("ready", relay, len(share - pieces(relay)))
         return ready
@@ -59,7 +68,7 @@ def play(port, relays, draw):
                 relay.start()
             deadline = time.monotonic() + 3
             while time.monotonic() < deadline:
-                time.sleep(0.2)
+                time.sleep(0.02)
                 [is_back(relay) for relay in lost]
             # With a third frozen, an acknowledgement needs the vote of one of the two.
             third.strike("pause", draw)

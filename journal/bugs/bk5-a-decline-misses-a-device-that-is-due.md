@@ -14,4 +14,4 @@ Found by: [the independent test of blocks](../runs/trying-to-break-blocks.md), t
 
 Nor does a stolen phone gain anything, as it could always remove her other devices by name.
 
-**Tests.** `a_decline_covers_a_device_that_was_seated_after_the_last_epoch_that_it_knew` fails without the fix. `a_queued_decline_does_not_end_a_later_addition` still holds.
+**Tests.** `a_decline_covers_a_device_that_was_seated_after_the_last_epoch_that_it_knew` fails without the fix. `a_queued_decline_does_not_end_a_later_addition` still holds. `audit/bugs/carrying/bk5_a_decline_misses_a_device_that_is_due.py` has the first case on real relays, with `leave` too.

@@ -10,4 +10,4 @@ Found by: the independent test of the last fixes at `95ca3a0f`.
 
 **Fix.** That date is gone. Every cold start now logs [a hold](../decisions/a-power-cut-ends-by-itself.md), which any later `resume` ends, by the operator's clock.
 
-**Test.** `clocks_that_are_ahead_at_a_cold_start_refuse_no_later_invitation`, on real relays.
+**Test.** `clocks_that_are_ahead_at_a_cold_start_refuse_no_later_invitation`, on real relays, with a rolling restart.

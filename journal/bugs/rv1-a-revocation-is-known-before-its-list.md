@@ -12,4 +12,4 @@ We did not try earlier releases.
 
 **Fix.** A device notes when it first learnt of each revocation. If the relays have since lost entries, or their list has another revocation of that phone or none, whatever the phone linked after that time is an impostor. See [the decision](../decisions/devices-give-revocations-back.md).
 
-**Tests.** `nor_does_one_that_has_yet_to_see_the_list_with_that_revocation` and `nor_once_it_has_given_that_revocation_back`. D100's own test no longer lets the device settle, and again fails if that device asks for the addition, whoever commits it. All three keep the device from giving the revocation back until the thief has linked his phone, or he could not.
+**Tests.** `nor_does_one_that_has_yet_to_see_the_list_with_that_revocation` and `nor_once_it_has_given_that_revocation_back`. D100's own test no longer lets the device settle, and again fails if that device asks for the addition, whoever commits it. `nor_does_one_that_has_seen_the_list_with_that_revocation` is the case in which it does settle. All four keep the device from giving the revocation back until the thief has linked his phone, or he could not.

@@ -217,6 +217,8 @@ fn every_promise_holds_when_backlogs_are_suspended_and_connections_stall() {
     let output = soak.output().unwrap();
     let report = String::from_utf8_lossy(&output.stdout);
     assert!(report.contains("40 run, 0 failed"), "{report}");
+    assert!(report.contains("device: a relay suspends a long backlog"), "{report}");
+    assert!(report.contains("fault: a connection that brought no record ends"), "{report}");
 }
 
 #[test]

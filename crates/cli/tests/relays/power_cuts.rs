@@ -125,6 +125,15 @@ fn clocks_that_are_ahead_at_a_cold_start_refuse_no_later_invitation() {
     fleet.skip_to(0.0);
     fleet.admin(&["resume", "--keep-invitations"]);
     (0..6).for_each(|n| _ = Member::enrol(&fleet, &format!("cy{n}"), n % 3));
+    let unused = Vec::from_iter((0..6).map(|n| fleet.invite(&[&format!("di{n}")]).to_code()));
+    for node in 0..3 {
+        fleet.end(node, "TERM");
+        fleet.launch(node);
+        fleet.admin(&["wait"]);
+    }
+    for (n, code) in unused.iter().enumerate() {
+        Member::at(&fleet, &format!("di{n}")).ok(&["enrol", code]);
+    }
     let link = ana.ok(&["devices", "link", "--no-wait"]);
     Member::at(&fleet, "laptop").ok(&["enrol", text(&link[0]["code"])]);
 }

@@ -123,6 +123,7 @@ fn at_the_peak_relays_with_a_quarter_of_the_writes_give_up_only_what_evens_thing
     assert!(model.play(1, delay_ms) == 0 && model.p99_ms() > 2400.0);
     let moved = model.play(30, delay_ms);
     println!("{moved} {} {:?}", model.p99_ms(), model.devices);
+    // To even out the delays, the eight slowest alone would give up 90,800 of their 121,700 devices.
     assert!(model.p99_ms() < 1200.0 && moved < 90_000, "{} ms, {moved} moved", model.p99_ms());
     model.play(60, delay_ms);
     let moved = model.play(60, delay_ms);

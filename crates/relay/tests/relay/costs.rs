@@ -391,14 +391,18 @@ impl Relay {
     }
 }
 
-/// The name of a kind's row, and what a flood of it costs.
-fn flood(kind: &Kind, eve: &[Identity], ana: &Identity, snapshot: &[u8]) -> (&'static str, Cost) {
+/// The name of a kind's row, and what a flood of it costs. The node takes each wave before the next.
+fn flood(
+    (kind, waves): (&Kind, usize),
+    eve: &[Identity],
+    ana: &Identity,
+    snapshot: &[u8],
+) -> (&'static str, Cost) {
     let mut relay = Relay::new(snapshot);
     let (bystander, owner) = (relay.greeted(ana), relay.greeted(&eve[0]));
     let mut sessions = Vec::from_iter(eve[1..SPARE].iter().map(|it| relay.greeted(it)));
     let (name, count, _) = costliest(kind, eve, 0, 0);
-    // No person may have a whole allowance of Claims waiting, so those come in waves.
-    let waves = if let Kind::Claim(_) = kind { 12 } else { 1 };
+    let name = if waves > 1 { "Claim, in waves" } else { name };
     for wave in 0..waves {
         if wave > 0 {
             relay.serve();
@@ -436,8 +440,9 @@ fn no_flood_of_one_kind_from_the_largest_account_costs_more_than_its_row_says() 
         Request::decode(&field[..]).ok()?.kind
     });
     let mut over = Vec::new();
-    for kind in kinds {
-        let (name, cost) = flood(&kind, &eve, &ana, &snapshot);
+    // No person may have a whole allowance of Claims waiting, so those also come in waves.
+    for (kind, waves) in kinds.map(|kind| (kind, 1)).chain([(Kind::Claim(<_>::default()), 12)]) {
+        let (name, cost) = flood((&kind, waves), &eve, &ana, &snapshot);
         println!("{name}: {cost:?}");
         let row = table.lines().find(|line| line.starts_with(&format!("| {name} |")));
         let cells = row.unwrap_or_else(|| panic!("the table has no row for {name}")).split('|');

@@ -42,7 +42,7 @@ impl Store {
 
     /// The first entry that a process of 0.1.0 appended after an earlier release's migration, unless
     /// that release has indexed it since.
-    pub(super) fn take_unindexed(&self) -> Result<Option<Position>, Error> {
+    fn take_unindexed(&self) -> Result<Option<Position>, Error> {
         let (first, newest) = (self.note("unindexed")?, self.newest()?);
         self.db.execute("DELETE FROM notes WHERE name = 'unindexed'", [])?;
         Ok(first.filter(|it| (1..=newest).contains(it)))

@@ -131,7 +131,7 @@ fn a_value_moved_to_another_key_is_damage() {
 
 #[test]
 fn a_store_of_release_0_1_0_is_indexed_and_given_timers_by_its_read_marks() {
-    let ((_dir, store), [group, _]) = (new_store(), GROUPS);
+    let ((_dir, store), [group, _]) = (damage::store_with_device(), GROUPS);
     let fleeting = || text(String::new(), 60);
     let payloads =
         [fleeting(), fleeting(), fleeting(), text("secret".into(), 0), Payload::deletion(4)];
@@ -144,7 +144,8 @@ fn a_store_of_release_0_1_0_is_indexed_and_given_timers_by_its_read_marks() {
         store.db.execute("INSERT INTO timeline VALUES (?, ?, ?, ?, ?)", row).unwrap();
     }
     store.set_note(&format!("bookmark/{group}"), 1).unwrap();
-    store.index_released(0, ME).unwrap();
+    store.db.pragma_update(None, "user_version", RELEASED_VERSION).unwrap();
+    store.migrate().unwrap();
 
     let timers = store.messages(|it| it.timers(group)).unwrap();
     let due = |now_ms: u64| Vec::from_iter(timers.iter().map(|it| it.1.is_due(now_ms.into())));
@@ -155,7 +156,7 @@ fn a_store_of_release_0_1_0_is_indexed_and_given_timers_by_its_read_marks() {
 /// Bug N412.
 #[test]
 fn what_release_0_1_0_appended_after_an_earlier_migration_is_indexed_by_this_one() {
-    let ((_dir, mut store), [group, _]) = (new_store(), GROUPS);
+    let ((_dir, mut store), [group, _]) = (damage::store_with_device(), GROUPS);
     store.set_note("unindexed", 1).unwrap();
     let said = |record, payload| entry(group, 1000, message("eve", record, payload));
     for position in [1u64, 2] {
@@ -164,8 +165,9 @@ fn what_release_0_1_0_appended_after_an_earlier_migration_is_indexed_by_this_one
         let row = params![position, group.to_bytes(), seed, sealed];
         store.db.execute("INSERT INTO timeline VALUES (?, ?, NULL, ?, ?)", row).unwrap();
     }
-    store.index_released(store.take_unindexed().unwrap().unwrap(), ME).unwrap();
-    assert_eq!(store.take_unindexed().unwrap(), None);
+    store.db.pragma_update(None, "user_version", 5).unwrap();
+    store.migrate().unwrap();
+    assert_eq!(store.note("unindexed").unwrap(), None);
     append(&mut store, vec![said(3, Payload::deletion(1))], 1000);
     append(&mut store, Vec::new(), 1000);
     assert_eq!(timeline(&store, group, 0)[0].1, said(1, Payload::deletion(1)));

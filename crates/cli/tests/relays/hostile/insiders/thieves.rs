@@ -6,24 +6,38 @@ use super::*;
 #[test]
 #[ignore = "`make promises` runs it"]
 fn a_device_that_has_seen_a_revocation_neither_adds_nor_writes_to_the_thiefs_new_phone() {
-    roll_back_after_a_revocation(true, true);
+    roll_back_after_a_revocation(List::Racing, true);
+}
+
+#[test]
+fn nor_does_one_that_has_seen_the_list_with_that_revocation() {
+    roll_back_after_a_revocation(List::Seen, true);
 }
 
 /// Bug RV1.
 #[test]
 fn nor_does_one_that_has_yet_to_see_the_list_with_that_revocation() {
-    roll_back_after_a_revocation(false, true);
+    roll_back_after_a_revocation(List::Unseen, true);
 }
 
 /// The true revocation then comes after the thief's link, where it looks honest.
 #[test]
 fn nor_once_it_has_given_that_revocation_back() {
-    roll_back_after_a_revocation(false, false);
+    roll_back_after_a_revocation(List::Unseen, false);
+}
+
+/// Whether handset 0 has looked up Ana's list between the revocation and the rollback.
+#[derive(Clone, Copy, PartialEq)]
+enum List {
+    Seen,
+    /// It may have, or not.
+    Racing,
+    Unseen,
 }
 
 /// Handset 0 reads a revocation in a group, and then every relay forgets it. The thief is quicker than
 /// its giving that back.
-fn roll_back_after_a_revocation(may_look_up: bool, thief_revokes: bool) {
+fn roll_back_after_a_revocation(list: List, thief_revokes: bool) {
     let mut quay = open(3);
     let [ana, stolen] = ["ana"; 2].map(|it| {
         let at = quay.enrol(it);
@@ -35,7 +49,7 @@ fn roll_back_after_a_revocation(may_look_up: bool, thief_revokes: bool) {
     quay.set_online(stolen, false);
     copy_folders(&mut quay.fleet, &[0, 1, 2], "data", "backup");
     let device = quay.id(stolen);
-    if !may_look_up {
+    if list == List::Unseen {
         quay.handsets[0].passes = |it| !matches!(it.kind, Some(request::Kind::Lookup(_)));
     }
     quay.handsets[ana].device.revoke(device, now_ms());
@@ -43,6 +57,9 @@ fn roll_back_after_a_revocation(may_look_up: bool, thief_revokes: bool) {
         quay.handsets[ana].events.contains(&Event::Revoked { device, result: Ok(()) })
             && quay.handsets[0].device.group(other).unwrap().member(device).is_none()
     });
+    if list == List::Seen {
+        quay.settle();
+    }
     quay.set_online(ana, false);
     quay.handsets[0].passes =
         |it| !matches!(it.kind, Some(request::Kind::Amend(_) | request::Kind::Lookup(_)));

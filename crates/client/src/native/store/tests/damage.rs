@@ -7,20 +7,25 @@ use hawser_protocol::{AccountId, Authority, Terms};
 use super::limit::{filler, gaps};
 use super::*;
 
-/// A store with a device, and with three blocks of messages in the first group. Their first and last
-/// disappear, and the first has been shown.
-pub(super) fn scene() -> (TempDir, Store) {
+pub(super) fn store_with_device() -> (TempDir, Store) {
     let ((dir, mut store), mut rng) = (new_store(), ChaCha8Rng::seed_from_u64(1));
     let authority = Authority::new(SigningKey::generate(&mut rng));
     let federation = Federation { authority_key: authority.public_key(), ..<_>::default() };
     let terms = Terms::new(AccountId::from_seed(ME, &[]), ME, 0);
     let invitation = authority.invite(federation, terms, &mut rng).unwrap();
     let mut device = Device::enrol(&invitation, Config::default(), [1; 32]).unwrap();
+    let changes = device.poll_batch().unwrap().changes;
+    store.save(changes, Vec::new(), ME, &Notes::new(), 0.into()).unwrap();
+    (dir, store)
+}
+
+/// A store with a device, and with three blocks of messages in the first group. Their first and last
+/// disappear, and the first has been shown.
+pub(super) fn scene() -> (TempDir, Store) {
+    let (dir, mut store) = store_with_device();
     let fleeting =
         |record| vec![entry(GROUPS[0], 0, message("eve", record, text("@ada".into(), 60)))];
-    let entries = [fleeting(1), filler(GROUPS[0], 2..40), fleeting(40)].concat();
-    let changes = device.poll_batch().unwrap().changes;
-    store.save(changes, entries, ME, &Notes::new(), 0.into()).unwrap();
+    append(&mut store, [fleeting(1), filler(GROUPS[0], 2..40), fleeting(40)].concat(), 0);
     store.mark_shown(GROUPS[0], [1..=1], 5000).unwrap();
     (dir, store)
 }
