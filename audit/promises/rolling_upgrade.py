@@ -8,17 +8,13 @@ The next release is the stand-in, which only a build with `--features planted-bu
 The devices keep this release throughout. SEED=N repeats a workload, and RATE=N sets its messages a second.
 """
 
-import json
 import os
 import random
-import subprocess
-import sys
-import time
 
-from kit import BINARIES, THREE, call, expect, main, note, wait_until
+from kit import THREE, expect, main, note, wait_until
+from load_in_parts import Load, Steps
 
-LOAD = BINARIES / "hawser-load"
-SET_UP_S, STEP_S, LONGEST_STALL_MS = 20, 6, 3000
+SET_UP_S, STEP_S = 20, 6
 THIS, NEXT = "", "next_release"
 WORKLOAD = """
 seed = {seed}
@@ -43,25 +39,19 @@ remove = 5
 rotate = 10
 online_s = 60
 """
-# The load generator strikes no fault here. Each only makes its report give that step's stall.
-STEP = '[[fault]]\nat_s = {}\nkind = "kill"\ntarget = "any"\nfor_s = 1\n'
 
 
-class Rollout:
-    """Steps that are taken on the relays at fixed times while `hawser-load` plays."""
-
+class Rollout(Steps):
     def __init__(self, make):
+        super().__init__(STEP_S)
         settings = dict(cluster=dict(snapshot_kib=128), archive=dict(seal_kib=128))
         self.world = make([region for region in THREE for _ in range(3)], settings).start()
-        self.nodes, self.steps = self.world.nodes, []
+        self.nodes = self.world.nodes
         (self.version,) = self.metrics("cluster_version")
-
-    def step(self, name, action, *arguments):
-        self.steps.append((name, lambda: action(*arguments)))
 
     def roll(self, nodes, release):
         for node in nodes:
-            self.step(f"{'upgrade' if release == NEXT else 'roll back'} {node.name}", self.restart, node, release)
+            self.add(f"{'upgrade' if release == NEXT else 'roll back'} {node.name}", self.restart, node, release)
 
     def restart(self, node, release):
         if node.process:
@@ -81,9 +71,9 @@ class Rollout:
 
     def kill_in_the_middle(self):
         killed = []
-        self.step("kill the busiest leader", lambda: killed.append(self.kill_leader()))
-        self.step("try to finish", self.cannot_finish)
-        self.step("start it again", lambda: self.restart(killed[0], killed[0].clock.environment.get("HAWSER_PLANT", THIS)))
+        self.add("kill the busiest leader", lambda: killed.append(self.kill_leader()))
+        self.add("try to finish", self.cannot_finish)
+        self.add("start it again", lambda: self.restart(killed[0], killed[0].clock.environment.get("HAWSER_PLANT", THIS)))
 
     def metrics(self, name):
         return {self.world.metric(node, name) for node in self.nodes if node.process}
@@ -102,54 +92,28 @@ class Rollout:
         expect("D120", "they change at the operator's word", not answer.code and self.metrics("cluster_version") == {self.version + 1}, answer)
 
     def play(self):
-        folder, seed = self.world.folder, int(os.environ.get("SEED") or random.randrange(10**9))
-        times = [1 + STEP_S * nth for nth in range(len(self.steps))]
-        duration_s = times[-1] + 2 * STEP_S
+        seed, duration_s = int(os.environ.get("SEED") or random.randrange(10**9)), self.times()[-1] + 2 * STEP_S
         workload = WORKLOAD.format(seed=seed, duration_s=duration_s, rate=os.environ.get("RATE", 500))
-        (folder / "workload.toml").write_text(workload + "".join(map(STEP.format, times)))
         note("seed", seed)
-        start = int(time.time()) + SET_UP_S
-        options = ["--part", "0/1", "--federation", self.world.federation, "--start", str(start), "--transport", "both"]
-        load = subprocess.Popen([LOAD, "play", folder / "workload.toml", *options, "--out", folder / "part"])
-        self.world.children.append(load)
-        for at_s, (name, action) in zip(times, self.steps):
-            time.sleep(max(0, start + at_s - time.time()))
-            if (late_s := time.time() - start - at_s) > 1:
-                note(f"{name} began {late_s:.0f} s late")
-            action()
-        expect("D120", "every step was taken under load", time.time() < start + duration_s and load.poll() is None)
-        load.wait()
+        load = Load(self.world, workload + self.faults(), SET_UP_S, "--transport=both")
+        self.take(load, duration_s)
+        report = load.judge()
         expect("D120", "history has since been stored in the later format", self.later_fragments(), self.later_fragments())
-        self.judge()
-
-    def judge(self):
-        folder = self.world.folder
-        merged = call([LOAD, "merge", folder / "part/summary.bin", "--out", folder / "report"], None)
-        report = json.loads((folder / "report/report.json").read_text())
-        figures = {key: report[key] for key in ("sends", "deliveries", "owed_at_end")}
-        expect("P1-P14", "the load generator's checker passes the run", merged.code == 0, f"{figures} {report['violations'][:3]}")
-        judged = call([sys.executable, "-B", "audit/promises/judge.py"], None, call([LOAD, "history", folder / "part"], None).out)
-        expect("P1-P14", "and so does the audit's", judged.code == 0, judged)
-        stalls = [(fault["stall_ms"], name) for (name, _), fault in zip(self.steps, report["faults"], strict=True)]
-        for stall_ms, name in stalls:
-            note(f"{stall_ms:6.0f} ms: {name}")
-        note("load average", round(os.getloadavg()[1]), "; clients:", report["clients"])
-        longest_ms, name = max(stalls)
-        expect("D120", "no send stalls for over 3 s", longest_ms <= LONGEST_STALL_MS, f"longest stall {longest_ms:.0f} ms: {name}")
+        self.judge(report)
 
 
 def there_and_back_and_there(make):
     rollout = Rollout(make)
     nodes = rollout.nodes
-    rollout.step("nothing, as a control", lambda: None)
+    rollout.add("nothing, as a control")
     rollout.roll(nodes[:5], NEXT)
     rollout.kill_in_the_middle()
     rollout.roll(nodes[5:], NEXT)
     rollout.roll(nodes, THIS)
     rollout.roll(nodes, NEXT)
-    rollout.step("finish", rollout.finish)
-    rollout.step("nothing", lambda: None)
-    rollout.step("restart on the later formats", rollout.restart, nodes[0], NEXT)
+    rollout.add("finish", rollout.finish)
+    rollout.add("nothing")
+    rollout.add("restart on the later formats", rollout.restart, nodes[0], NEXT)
     rollout.play()
 
 

@@ -1,10 +1,17 @@
 #!/usr/bin/env python3
 """Nodes are drained, emptied, added, removed and declared dead while devices come back to backlogs on disk. MIXED=1 leaves half on 598afa08."""
+
+import os
 import random
-from wo_kit import *
+import shutil
+import signal
+import time
+
+from load_in_parts import Load
+from xw_kit import HAWSER, NINE, OLD, REGIONS, expect, main, note, spec, within
 
 MIXED = bool(os.environ.get("MIXED"))
-LOAD, DURATION_S = NEW.parent / "hawser-load", 170
+DURATION_S = 170
 WORKLOAD = """seed = {seed}
 warmup_s = 2
 duration_s = {duration_s}
@@ -35,22 +42,20 @@ def changes(site):
     site.settings = "snapshot_kib = 128\ntrim_delay_s = 2\n[archive]\nseal_kib = 128\nseal_age_s = 10\nrecent_mib = 0\ncache_mib = 1\n[limits]\npage_cache_mib = 1\n"
     site.program = {it: OLD for it in (NINE + edges)[seed % 2::2]} if MIXED else {}
     site.found(NINE, edges)
-    (site.folder / "workload.toml").write_text(WORKLOAD.format(seed=seed, duration_s=DURATION_S))
-    start = int(time.time()) + 15
-    shutil.copytree(site.federation, site.folder / "copy")
-    load = site.spawn("load", [LOAD, "play", site.folder / "workload.toml", "--part", "0/1", "--federation", site.folder / "copy", "--start", start, "--transport", "both", "--out", site.folder / "part"])
+    copy = shutil.copytree(site.federation, site.folder / "copy")
+    load = Load(site, WORKLOAD.format(seed=seed, duration_s=DURATION_S), 15, "--transport=both", federation=copy, environment=site.environment)
     note("seed", seed), time.sleep(30)
     live, numbers = list(NINE), iter(range(4, 99))
 
     def order(*words):
         answer = site.admin(*words, "--timeout", "60s")
-        note(f"{time.time() - start:4.0f} s", words, answer if answer.code else f"{answer.seconds:.1f} s")
+        note(f"{time.time() - load.start:4.0f} s", words, answer if answer.code else f"{answer.seconds:.1f} s")
         if answer.code:
             expect("P18", f"{words} ends", False, site.admin("status").out)
     def fresh():
-        name = f"{rng.choice(xw_kit.REGIONS)}-{next(numbers)}"
+        name = f"{rng.choice(REGIONS)}-{next(numbers)}"
         site.order("certify", spec(name)), site.install(name)
-        site.program[name] = rng.choice([OLD, NEW]) if MIXED else NEW
+        site.program[name] = rng.choice([OLD, HAWSER]) if MIXED else HAWSER
         site.start(name), within(10, lambda: site.get(name, "/healthz")[0] == 200)
         return name
     def drain():
@@ -72,14 +77,11 @@ def changes(site):
         name = rng.choice(edges)
         order("drain-edge", name), site.stop(name), shutil.copy(site.federation / "federation.toml", site.etc(name)), site.start(name)
     steps = []
-    while time.time() < start + DURATION_S - 10:
+    while time.time() < load.start + DURATION_S - 10:
         steps = steps or rng.sample([drain, empty, replace, dead, edge], 5)
         steps.pop()(), site.copy_list()
-    load.wait()
-    merged = call([LOAD, "merge", site.folder / "part/summary.bin", "--out", site.folder / "report"], None)
-    report = json.loads((site.folder / "report/report.json").read_text())
-    expect("P1-P14", "the load's checker passes", not merged.code, f"{[report[it] for it in ('sends', 'deliveries', 'owed_at_end')]} {report['violations'][:3]}")
-    print(merged.out[-2500:]), site.complaints()
+    load.judge()
+    print(load.merged.out[-2500:]), site.complaints()
 
 
 main(changes)

@@ -4,13 +4,21 @@
 Beside the load, command-line devices of both releases send messages and files, and others stay away until the end.
 SEED, RATE, RTT_MS (between regions), STEP_S, and LOAD=new (this release's devices play the load) vary it.
 """
+
+import json
+import os
 import random
+import signal
+import threading
 from concurrent.futures import ThreadPoolExecutor
-from wo_kit import *
+
+from load_in_parts import Load, Steps
+from shared.people import gather
+from xw_kit import HAWSER, NINE, OLD, attach, expect, files_of, main, note
 
 EDGES = ["east-a", "west-a", "south-a"]
 STEP_S, SET_UP_S = float(os.environ.get("STEP_S", 6.2)), 20
-LOAD = (NEW if os.environ.get("LOAD") == "new" else OLD).parent / "hawser-load"
+LOAD_FROM = (HAWSER if os.environ.get("LOAD") == "new" else OLD).parent
 WORKLOAD = """seed = {seed}
 warmup_s = 2
 duration_s = {duration_s}
@@ -33,25 +41,24 @@ remove = 5
 rotate = 10
 online_s = 60
 """
-STEP = '[[fault]]\nat_s = {}\nkind = "kill"\ntarget = "any"\nfor_s = 1\n'  # strikes nothing: it makes the report give that step's stall
 
 
 def there_and_back_and_there(site):
     site.tool, site.settings = OLD, "snapshot_kib = 128\ntrim_delay_s = 2\n[archive]\nseal_kib = 128\nseal_age_s = 10\n"
     site.round_trip_ms = int(os.environ.get("RTT_MS", 0))
     site.found(NINE, EDGES)
-    writers = [*site.enrol("oli", region="west"), *site.enrol("ana", program=NEW)]
-    away = [*site.enrol("otto", "olga", region="south"), *site.enrol("ben", program=NEW, region="west")]
-    followers = [*site.enrol("ofo"), *site.enrol("nfo", program=NEW, region="south")]
+    writers = [*site.enrol("oli", region="west"), *site.enrol("ana", program=HAWSER)]
+    away = [*site.enrol("otto", "olga", region="south"), *site.enrol("ben", program=HAWSER, region="west")]
+    followers = [*site.enrol("ofo"), *site.enrol("nfo", program=HAWSER, region="south")]
     group = gather(writers[0], "quay", writers[1], *away, *followers)
     for it in followers:
         site.spawn(f"follow-{it.name}", [*it.command, "--json", "read", group, "--new", "--follow"])
-    said, files, slow, over, doing = {it.name: [] for it in writers}, {}, [], threading.Event(), ["set-up"]
+    said, files, slow, over, steps = {it.name: [] for it in writers}, {}, [], threading.Event(), Steps(STEP_S)
 
     def write(phone):
         n = 0
         while not over.wait(0.4):
-            n, during = n + 1, doing[0]
+            n, during = n + 1, steps.current
             text = f"{phone.name} {n} {'x' * (n % 50)}."
             if n % 25 == 0:
                 answer, files[text] = attach(phone, group, text, random.choice([1000, 200_000, 1_500_000]))
@@ -63,9 +70,9 @@ def there_and_back_and_there(site):
             if answer.code or answer.seconds > 3:
                 slow.append(f"{phone.name} {n} in '{during}': {answer}")
 
-    steps = [("nothing", lambda: None)]
     def roll(names, program):
-        steps.extend((f"{'upgrade' if program == NEW else 'roll back'} {it}", lambda it=it: site.swap(it, program)) for it in names)
+        for it in names:
+            steps.add(f"{'upgrade' if program == HAWSER else 'roll back'} {it}", site.swap, it, program)
     def kill():
         killed.append(max(NINE, key=lambda it: site.metric(it, "hawser_led_shards")))
         site.stop(killed[0], how=signal.SIGKILL)
@@ -80,35 +87,20 @@ def there_and_back_and_there(site):
         expect("R155", "finish-upgrade ends", not answer.code, answer), back_up("after")
     killed, seed = [], int(os.environ.get("SEED") or random.randrange(10**9))
     order = random.Random(seed).sample(NINE + EDGES, 12)
-    roll(order[:6], NEW), steps.extend([("kill the busiest", kill), ("start it", again)]), roll(order[6:], NEW)
-    roll(random.Random(seed + 1).sample(order, 12), OLD), roll(random.Random(seed + 2).sample(order, 12), NEW)
-    steps.extend([("finish", finish), ("nothing", lambda: None)]), roll(["east-1", "west-a"], NEW)
-    times = [1 + STEP_S * n for n in range(len(steps))]
-    duration_s = int(times[-1] + 10)
-    (site.folder / "workload.toml").write_text(WORKLOAD.format(seed=seed, duration_s=duration_s, rate=os.environ.get("RATE", 300)) + "".join(map(STEP.format, times)))
+    steps.add("nothing")
+    roll(order[:6], HAWSER), steps.add("kill the busiest", kill), steps.add("start it", again), roll(order[6:], HAWSER)
+    roll(random.Random(seed + 1).sample(order, 12), OLD), roll(random.Random(seed + 2).sample(order, 12), HAWSER)
+    steps.add("finish", finish), steps.add("nothing"), roll(["east-1", "west-a"], HAWSER)
+    duration_s = int(steps.times()[-1] + 10)
+    workload = WORKLOAD.format(seed=seed, duration_s=duration_s, rate=os.environ.get("RATE", 300))
     note("seed", seed), back_up("before")
-    site.tool, start = NEW, int(time.time()) + SET_UP_S
-    load = site.spawn("load", [LOAD, "play", site.folder / "workload.toml", "--part", "0/1", "--federation", site.federation, "--start", start, "--transport", "both", "--out", site.folder / "part"])
+    site.tool = HAWSER
+    load = Load(site, workload + steps.faults(), SET_UP_S, "--transport=both", binaries=LOAD_FROM, environment=site.environment)
     threads = [threading.Thread(target=write, args=[it], daemon=True) for it in writers]
     [it.start() for it in threads]
-    took = []
-    for at_s, (name, action) in zip(times, steps):
-        time.sleep(max(0, start + at_s - time.time()))
-        doing[0], began = name, time.time()
-        action()
-        took.append(f"began {began - start - at_s:.1f} s late, took {time.time() - began:.1f} s")
-    expect("D120", "every step was taken under load", time.time() < start + duration_s and load.poll() is None)
-    over.set(), [it.join() for it in threads], load.wait()
-    merged = call([LOAD, "merge", site.folder / "part/summary.bin", "--out", site.folder / "report"], None)
-    report = json.loads((site.folder / "report/report.json").read_text())
-    expect("P1-P14", "the load's checker passes", not merged.code, f"{[report[it] for it in ('sends', 'deliveries', 'owed_at_end')]} {report['violations'][:3]}")
-    judged = call([sys.executable, "-B", "audit/promises/judge.py"], None, call([LOAD, "history", site.folder / "part"], None).out)
-    expect("P1-P14", "and so does the audit's", not judged.code, judged)
-    stalls = [(fault["stall_ms"], name, how) for (name, _), fault, how in zip(steps, report["faults"], took)]
-    for it in stalls:
-        note("%6.0f ms: %s, %s" % it)
-    note("load average", round(os.getloadavg()[1]), report["clients"])
-    expect("D120", "no send of the load stalls for over 3 s", max(stalls)[0] <= 3000, max(stalls))
+    steps.take(load, duration_s)
+    over.set(), [it.join() for it in threads]
+    steps.judge(load.judge())
     expect("D120", "no command fails or takes over 3 s", not slow, "\n".join(slow))
 
     def is_whole(texts):
@@ -116,7 +108,7 @@ def there_and_back_and_there(site):
     for it in followers:
         lines = [json.loads(line) for line in site.log(f"follow-{it.name}").splitlines() if line.startswith("{")]
         expect("P9", f"{it.name} followed it all", is_whole([it["text"] for it in lines if it.get("kind") == "message"]), len(lines))
-    away[1].command[0] = NEW
+    away[1].command[0] = HAWSER
     for it in NINE[:4]:
         site.wipe(it)
     def read(it):

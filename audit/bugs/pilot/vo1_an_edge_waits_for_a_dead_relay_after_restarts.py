@@ -3,7 +3,13 @@
 
 In the control no relay was restarted before.
 """
-from pilot.wo_kit import *
+
+import json
+import subprocess
+import time
+
+from shared.people import gather
+from xw_kit import HAWSER, expect, main, note, sh, within
 
 NODES = ["east-1", "east-2", "east-3", "west-1", "south-1"]
 
@@ -27,7 +33,7 @@ def story(site, label, restarts):
         assert within(40, lambda: edge()["connections"] == 2), edge()
         for _ in range(restarts):
             assert within(20, lambda: edge()["relay"])
-            site.swap(edge()["relay"], NEW)
+            site.swap(edge()["relay"], HAWSER)
         assert within(40, lambda: edge()["connections"] == 2 and edge()["relay"]), edge()
         before, relay = seconds_for("before"), edge()["relay"]
         sh(f"ip link set {relay} down")

@@ -3,7 +3,13 @@
 
 Set HAWSER_LAST. In the control it is not interrupted.
 """
-from pilot.wo_kit import *
+
+import shutil
+import signal
+import time
+
+from shared.people import gather
+from xw_kit import HAWSER, OLD, THREE, expect, main, note, within
 
 
 def interrupted_finish(site, label="", interrupts=True):
@@ -11,14 +17,14 @@ def interrupted_finish(site, label="", interrupts=True):
     site.found(THREE)
     ana, ben = site.enrol("ana", "ben")
     group = gather(ana, "quay", ben)
-    site.tool = NEW
+    site.tool = HAWSER
     site.stop(*THREE)
     for it in THREE:
         shutil.copytree(site.data(it), site.folder / f"image-{it}")
     site.start(*THREE), site.order("resume", "--keep-invitations"), site.order("wait")
-    [site.swap(it, NEW) for it in THREE]
+    [site.swap(it, HAWSER) for it in THREE]
     if interrupts:
-        finish = site.spawn("finish", [NEW, "admin", "--federation", site.federation, "finish-upgrade"])
+        finish = site.spawn("finish", [HAWSER, "admin", "--federation", site.federation, "finish-upgrade"])
         while finish.poll() is None and site.metric("east-1", "hawser_cluster_version") < 7:
             finish.send_signal(signal.SIGCONT), time.sleep(0.002), finish.send_signal(signal.SIGSTOP), time.sleep(0.15)
         finish.send_signal(signal.SIGINT), finish.send_signal(signal.SIGCONT)

@@ -1,6 +1,11 @@
 #!/usr/bin/env python3
 """WO3: a cluster that awaits a restore, or is half restored, refuses every device, and all that monitoring reads says that it is well."""
-from wo_kit import *
+
+import json
+import signal
+import time
+
+from xw_kit import HAWSER, THREE, expect, main, note
 
 
 def look(site, ana, label):
@@ -20,7 +25,7 @@ def story(site):
     for it in THREE:
         site.wipe(it), (site.data(it) / "may-found").touch(), (site.data(it) / "await-restore").touch()
     site.start(*THREE), site.order("wait"), look(site, ana, "awaiting: ")
-    restore = site.spawn("restore", [NEW, "admin", "--federation", site.federation, "restore", site.folder / "backup"])
+    restore = site.spawn("restore", [HAWSER, "admin", "--federation", site.federation, "restore", site.folder / "backup"])
     # Short runs between stops let the command be killed between its first step and its last.
     while restore.poll() is None and json.loads(site.get("east-1", "/status")[1])["phase"] != "restoring":
         restore.send_signal(signal.SIGCONT), time.sleep(0.001), restore.send_signal(signal.SIGSTOP), time.sleep(0.03)

@@ -3,8 +3,14 @@
 
 In the control the same node is only restarted.
 """
+
+import json
+import signal
 from concurrent.futures import ThreadPoolExecutor
-from wo_kit import *
+
+import kit
+from shared.people import gather
+from xw_kit import THREE, expect, main, note, within
 
 
 def story(site, label, how):
