@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use hawser_protocol::limits::DAY_MS;
 use hawser_protocol::wire::Revocation;
 use hawser_protocol::{Account, AccountId, DeviceId};
 use serde::{Deserialize, Serialize};
@@ -15,8 +16,11 @@ use crate::store::output::DurableOutput;
 use crate::store::{Key, LoadError, decode, encode};
 use crate::trust::lists::{Fork, SeenLists};
 
-/// Beyond this many, the one that was learnt first is forgotten.
+/// Beyond this many, those that were learnt first are forgotten.
 const KEPT: usize = 1024;
+/// But a restore could still lose a recent one, so there is room for twice the largest group of those.
+const RECENT_KEPT: usize = 16_384;
+const RECENT_MS: u64 = 90 * DAY_MS;
 
 #[derive(Debug, Serialize, Deserialize)]
 struct Known {
@@ -35,6 +39,10 @@ struct Known {
 }
 
 impl Known {
+    fn is_recent(&self, log_ms: u64) -> bool {
+        log_ms < self.learnt_ms.saturating_add(RECENT_MS)
+    }
+
     fn account(&self) -> Option<AccountId> {
         Some(self.evidence.as_ref()?.amendment.as_ref()?.account)
     }
@@ -45,6 +53,7 @@ pub(crate) struct Revocations {
     /// The devices whose revocation has been asked for, and not answered.
     pub(crate) asked: BTreeSet<DeviceId>,
     known: BTreeMap<DeviceId, Known>,
+    by_number: BTreeMap<u64, DeviceId>,
     /// These are not saved, as no group holds its messages for them after a restart.
     acquitted: BTreeSet<DeviceId>,
     /// The number of the latest. It changes whenever the set does.
@@ -63,7 +72,7 @@ impl Revocations {
         self.known.contains_key(device)
     }
 
-    pub(crate) fn devices(&self) -> impl Iterator<Item = DeviceId> {
+    pub(crate) fn devices(&self) -> impl ExactSizeIterator<Item = DeviceId> {
         self.known.keys().copied()
     }
 
@@ -109,14 +118,25 @@ impl Revocations {
             outlasts_ms: self.lost_until_ms,
             was_at_risk: false,
         };
-        self.known.insert(device, known);
+        self.insert(device, known);
         output.touch(Key::Revocation(device));
-        if self.known.len() > KEPT
-            && let Some((&oldest, _)) = self.known.iter().min_by_key(|(_, it)| it.number)
+        while self.known.len() > KEPT
+            && let Some((_, &oldest)) = self.by_number.first_key_value()
+            && (self.known.len() > RECENT_KEPT || !self.known[&oldest].is_recent(log_ms))
         {
-            self.known.remove(&oldest);
-            output.touch(Key::Revocation(oldest));
+            self.forget(oldest, output);
         }
+    }
+
+    fn insert(&mut self, device: DeviceId, known: Known) {
+        let number = known.number;
+        self.known.insert(device, known).inspect(|old| _ = self.by_number.remove(&old.number));
+        self.by_number.insert(number, device);
+    }
+
+    fn forget(&mut self, device: DeviceId, output: &mut DurableOutput) {
+        self.known.remove(&device).inspect(|it| _ = self.by_number.remove(&it.number));
+        output.touch(Key::Revocation(device));
     }
 
     /// Takes a Ready's time, and its span of lost entries.
@@ -196,10 +216,9 @@ impl Revocations {
             let revoker = self.evidence(device).and_then(|it| it.amendment.as_ref()?.signer());
             if revoker.is_some_and(is_revoked) && !is_revoked(device) && !self.was_asked_for(device)
             {
-                self.known.remove(&device);
+                self.forget(device, output);
                 self.acquitted.insert(device);
                 self.latest += 1;
-                output.touch(Key::Revocation(device));
             }
         }
     }
@@ -240,7 +259,42 @@ impl Revocations {
     pub(crate) fn load(&mut self, device: DeviceId, bytes: &[u8]) -> Result<(), LoadError> {
         let known: Known = decode(bytes)?;
         self.latest = self.latest.max(known.number);
-        self.known.insert(device, known);
+        self.insert(device, known);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TODAY_MS: u64 = 20_000 * DAY_MS;
+
+    fn learn(revocations: &mut Revocations, numbers: Range<usize>, log_ms: u64) {
+        for number in numbers {
+            let device = DeviceId { high: number as u64, low: 0 };
+            let evidence = Revocation { device, ..Revocation::default() };
+            revocations.learn(device, Some(evidence), log_ms, &mut DurableOutput::default());
+        }
+    }
+
+    /// Bug TR2.
+    #[test]
+    fn all_of_a_large_off_boarding_is_given_back() {
+        let mut revocations = Revocations::default();
+        learn(&mut revocations, 0..8000, TODAY_MS);
+        let (lost, output) = (TODAY_MS - DAY_MS..TODAY_MS + 1, &mut DurableOutput::default());
+        revocations.handle_ready(TODAY_MS + 1, lost, output);
+        assert_eq!(revocations.to_send_back.len(), 8000);
+    }
+
+    #[test]
+    fn the_earliest_are_forgotten_once_they_are_old_or_very_many() {
+        let mut revocations = Revocations::default();
+        let kept = |it: &Revocations| (it.devices().next().unwrap().high, it.devices().len());
+        learn(&mut revocations, 0..RECENT_KEPT + 5, TODAY_MS);
+        assert_eq!(kept(&revocations), (5, RECENT_KEPT));
+        learn(&mut revocations, RECENT_KEPT + 5..RECENT_KEPT + 6, TODAY_MS + RECENT_MS);
+        assert_eq!(kept(&revocations), ((RECENT_KEPT + 6 - KEPT) as u64, KEPT));
     }
 }

@@ -56,7 +56,15 @@ impl RevokedMembers {
         }
         self.members
             .retain(|member, _| roster.contains(*member) && !device.revoked.is_acquitted(member));
-        for id in device.revoked.devices().filter(|it| *it != device.id) {
+        // Either can be thousands.
+        let candidates: Vec<DeviceId> = match device.revoked.devices() {
+            known if known.len() <= roster.public().member_count() => known.collect(),
+            _ => {
+                let members = roster.public().members().map(|it| it.id().into());
+                members.filter(|it| device.revoked.contains(it)).collect()
+            }
+        };
+        for id in candidates.into_iter().filter(|it| *it != device.id) {
             let Some(peer) = roster.peer(id) else { continue };
             // A relay can confirm the revocation of any id that the user gives.
             if peer.account == device.identity.account() || device.revoked.evidence(id).is_some() {
