@@ -81,6 +81,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     config.boxed(".hawser.v1.Hello.node_count").boxed(".hawser.v1.Lookup.node_count");
     config.boxed(".hawser.v1.Claim.node_count").boxed(".hawser.v1.Lookup.range");
     config.boxed(".hawser.v1.LastKnown.roll").boxed(".hawser.v1.Entry.lineage");
+    config.boxed(".hawser.v1.Request.kind.give_back");
     for id in IDS {
         config.type_attribute(id, "#[derive(PartialOrd, Ord)]");
     }

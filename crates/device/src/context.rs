@@ -76,6 +76,8 @@ pub(crate) struct LinkFacts {
     pub(crate) page_bytes: u64,
     /// Whether some group had gone unread for days when this connection began.
     pub(crate) has_old_backlog: bool,
+    /// The version of the protocol that the link speaks.
+    pub(crate) version: u32,
     /// The time in the last Ready, from which packed messages are dated.
     pub(crate) ready_ms: u64,
     /// The nonce in the last Ready, which new codes must bear.

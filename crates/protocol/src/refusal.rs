@@ -146,6 +146,9 @@ impl Request {
             Some(Kind::Claim(claim)) => (Subject::Claim, none, claim.id),
             Some(Kind::Lookup(lookup)) => (Subject::Lookup, none, lookup.id),
             Some(Kind::Amend(amendment)) => (Subject::Amend, none, amendment.number()),
+            Some(Kind::GiveBack(it)) => {
+                (Subject::Amend, none, it.amendment.as_ref().map_or(0, |it| it.number()))
+            }
             Some(Kind::PushReport(report)) => (Subject::Push, none, report.id),
             Some(Kind::Sleep(_)) => (Subject::Push, none, 0),
             Some(Kind::LastKnown(known)) => (Subject::LastKnown, known.group, 0),

@@ -149,7 +149,7 @@ pub(crate) fn footprint(request: &Request) -> usize {
         | Kind::Enter(_) => 0,
         Kind::Ping(_) | Kind::Follow(_) | Kind::Unfollow(_) => 0,
         Kind::Lookup(it) => size_of_val(&it.devices[..]) + size_of_val(&it.names[..]),
-        Kind::Claim(_) | Kind::Amend(_) | Kind::Register(_) => 0,
+        Kind::Claim(_) | Kind::Amend(_) | Kind::GiveBack(_) | Kind::Register(_) => 0,
         Kind::Upload(_) | Kind::Fetch(_) | Kind::ReadRange(_) => 0,
     });
     request.encoded_len() + lists

@@ -133,6 +133,11 @@ impl Continuity {
         self.branches.taken.last().map(|it| (it.id, it.mark))
     }
 
+    /// When that branch began, unless it is a new cluster's first, whose mark is zero.
+    pub(crate) fn cold_start_ms(&self) -> Option<u64> {
+        self.branches.taken.last().filter(|it| it.mark != 0).map(|it| it.began_ms)
+    }
+
     pub(crate) fn has_used(&self, id: BranchId) -> bool {
         self.branches.lost.contains(&id) || self.branches.taken.iter().any(|it| it.id == id)
     }

@@ -159,6 +159,12 @@ pub(crate) enum Action {
         epoch: u64,
         devices: Vec<DeviceId>,
     },
+    /// An encoded `Revocation`, whose signatures have been checked. If its list lacks it, it was lost
+    /// before the relays resumed at this time.
+    TakeBack {
+        evidence: Bytes,
+        resumed_ms: u64,
+    },
 }
 
 /// What is logged with such a message, but not sent to members.

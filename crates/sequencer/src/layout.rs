@@ -74,6 +74,7 @@ impl Layout {
             Some(Kind::BlockList(_) | Kind::Hold(_)) => self.device_shard(device),
             Some(Kind::Claim(claim)) => self.device_shard(claim.device),
             Some(Kind::Amend(amendment)) => self.account_shard(amendment.account),
+            Some(Kind::GiveBack(revocation)) => self.device_shard(revocation.device),
             Some(Kind::Register(grant)) => self.account_shard(grant.account),
             Some(Kind::Enter(_) | Kind::Lookup(_) | Kind::Fetch(_) | Kind::ReadRange(_))
             | Some(Kind::Ping(_) | Kind::Credit(_) | Kind::Unfollow(_) | Kind::Offers(_))

@@ -108,6 +108,11 @@ impl Accounts {
             (Some(other), false) => return Err(taken(&name, &other)),
             (_, true) => {
                 let it = self.open_account(&name)?;
+                // Nobody who knows of their end would believe the list, or seat the new device.
+                for barred in it.devices.iter().filter(|it| it.is_barred) {
+                    self.end(it.account, barred.device)?;
+                    eprintln!("Revoked device {}, which was barred.", barred.device);
+                }
                 (it.account, next_serial(&it))
             }
         };
@@ -273,11 +278,14 @@ impl Accounts {
     }
 
     pub(super) fn revoke(&self, id: DeviceId) -> Result<()> {
-        let order = self.authority()?.amend(self.owner(id)?.account, Action::Revoke(id));
-        let report = self.carry_out(&Order::Amend(order), &AccountQuery::Device(id), |report| {
+        self.show_device(&self.end(self.owner(id)?.account, id)?, id)
+    }
+
+    fn end(&self, account: AccountId, id: DeviceId) -> Result<AccountReport> {
+        let order = self.authority()?.amend(account, Action::Revoke(id));
+        self.carry_out(&Order::Amend(order), &AccountQuery::Device(id), |report| {
             report.devices.iter().any(|device| device.device == id && device.is_shut_out)
-        })?;
-        self.show_device(&report, id)
+        })
     }
 
     fn show(&self, report: &AccountReport) -> Result<()> {
@@ -449,6 +457,7 @@ fn summary(report: &AccountReport) -> String {
 fn describe(report: &DeviceReport) -> String {
     let DeviceReport { device, handle, sponsor, groups, .. } = report;
     let state = match report.ended {
+        None if report.is_barred => "BARRED, as a revocation was lost: revoke it".into(),
         None => format!("valid until {} unless it renews", date(report.valid_until_ms)),
         Some(Ending::Revoked) => "REVOKED".into(),
         Some(Ending::Expired) => "EXPIRED".into(),
@@ -489,6 +498,7 @@ fn shape_device(report: &DeviceReport) -> Value {
         "valid_until_ms": report.valid_until_ms,
         "revoked": report.ended == Some(Ending::Revoked),
         "expired": report.ended == Some(Ending::Expired),
+        "barred": report.is_barred,
         "groups": Value::from_iter(report.groups.iter().map(|group| group.to_string())),
         "more_groups": report.more_groups,
     })

@@ -36,6 +36,7 @@ pub(super) fn all(console: &Console, survey: &Survey, view: &Status) -> Vec<Stri
     warnings.extend(super::resume::warning(view));
     warnings.extend(view.phase.advice().filter(|_| view.takes_devices()).map(|it| it + "."));
     warnings.extend(time_ahead(survey));
+    warnings.extend(view.barred_devices.iter().map(|it| barred(it)));
     warnings.extend(expiring_operator(console.operator_expires_s()));
     warnings.extend(blocked_groups(answers().map(|(_, status)| status.halts.blocked).sum()));
     warnings
@@ -115,6 +116,13 @@ fn time_ahead(survey: &Survey) -> Option<String> {
          are right now, they have been ahead, and invitations expire that much sooner.",
         humantime::format_duration(Duration::from_secs(60 * minutes))
     ))
+}
+
+fn barred(device: &str) -> String {
+    format!(
+        "a device is barred, as its revocation or its sponsor's was lost. Its list still has it: \
+         run `hawser admin revoke {device}`."
+    )
 }
 
 fn blocked_groups(count: u64) -> Option<String> {

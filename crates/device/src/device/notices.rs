@@ -275,6 +275,7 @@ impl Device {
         self.window = ReceiveWindow::new(self.cx.config.credit_bytes, has_removal);
         self.cx.link.has_slow_link = self.connection.round_trip_ms() > SLOW_MS;
         self.connection.versions = self.cx.config.versions.following(challenge.version);
+        self.cx.link.version = self.connection.versions.in_force;
         let (proved, tags) = self.cx.identity.greet(challenge);
         #[cfg(feature = "dealer")]
         let (proved, tags) = match self.cx.config.tags_nothing {

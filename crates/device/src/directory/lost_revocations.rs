@@ -1,12 +1,12 @@
 //! Giving the relays back the revocations that a restore or a rollback may have cost them.
 //!
-//! A list goes by an amendment's signer, and not by its sender. So whoever holds the evidence can end
-//! a device again, even one whose owner has no other.
+//! Relays go by a revocation's signatures, and not by its sender. So whoever holds the evidence can end
+//! a device again, even one whose owner has no other, or whose list has lost the signer.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_protocol::wire::{Amendment, Refusal};
-use hawser_protocol::{AccountId, DeviceId};
+use hawser_protocol::wire::{Amendment, Refusal, Request, request::Kind};
+use hawser_protocol::{AccountId, DeviceId, V7};
 
 use crate::context::Context;
 
@@ -34,9 +34,16 @@ impl LostRevocations {
         while self.sent.len() < FLIGHT
             && let Some(device) = self.due.pop_first()
         {
-            let amendment = cx.revoked.evidence(device).and_then(|it| it.amendment.clone());
-            if let Some(amendment) = amendment.filter(|_| !self.sent.contains_key(&device)) {
-                cx.output.request(amendment.clone().into());
+            if let Some(evidence) = cx.revoked.evidence(device)
+                && let Some(amendment) = evidence.amendment.clone()
+                && !self.sent.contains_key(&device)
+            {
+                cx.output.request(
+                    match amendment.needs_countersignature() && cx.link.version >= V7 {
+                        true => Request { kind: Some(Kind::GiveBack(evidence.clone().into())) },
+                        false => amendment.clone().into(),
+                    },
+                );
                 self.sent.insert(device, amendment);
             }
         }
@@ -51,8 +58,8 @@ impl LostRevocations {
         self.end(|it| it.account == account && it.revoked().is_none(), cx);
     }
 
-    /// A list that has lost the signer, or what she had seen, may put one off for ever. So that waits for
-    /// the next connection, and nobody waits for it.
+    /// Until their upgrade is finished, the relays may put one off for ever. So that waits for the next
+    /// connection, and nobody waits for it.
     pub(crate) fn handle_refusal(&mut self, refusal: &Refusal, cx: &mut Context) {
         let is_meant = |it: &Amendment| it.number() == refusal.number;
         match refusal.reason().is_final() {

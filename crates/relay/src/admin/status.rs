@@ -93,6 +93,9 @@ pub struct Status {
     /// The halted groups among those that this node leads.
     #[serde(default)]
     pub halts: HaltCounts,
+    /// Some of the devices that the relays refuse for a lost revocation, and that have yet to be revoked again.
+    #[serde(default)]
+    pub barred_devices: Vec<String>,
     /// When its certificate expires, in seconds since 1970.
     pub certificate_expires_s: u64,
     /// Its certificate for browsers, if it has one.

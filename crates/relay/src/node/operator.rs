@@ -147,6 +147,11 @@ impl Node {
         self.drain_sequencer();
     }
 
+    /// The first few of the devices that the relays refuse, although their lists have them as valid.
+    pub fn barred_devices(&self) -> Vec<hawser_protocol::DeviceId> {
+        self.sequencer.barred_devices()
+    }
+
     /// Submits a Grant or an Amendment of the authority's, as a device would. It may be lost on
     /// the way, so repeat it until the account shows it.
     pub fn submit_for_operator(&mut self, request: Request) {

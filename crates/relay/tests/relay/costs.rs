@@ -142,6 +142,17 @@ fn costliest(
             )
         }
         Kind::Amend(_) => ("Amend", 8, eve[0].revoke(eve[2 + nth % 2].device()).into()),
+        Kind::GiveBack(_) => {
+            let device = eve[2 + nth % 2].device();
+            let (amendment, revoker) = (Some(eve[0].revoke(device)), eve[0].encoded().clone());
+            let evidence = hawser_protocol::wire::Revocation {
+                device,
+                amendment,
+                revoker,
+                countersignature: None,
+            };
+            ("GiveBack", 8, Request { kind: Some(Kind::GiveBack(evidence.into())) })
+        }
         Kind::Register(_) => ("Register", 8, eve[0].certificate().grant.clone().into()),
         Kind::Upload(_) => {
             let (size, slice) = (PART_BYTES as u32, vec![0; SLICE_BYTES].into());

@@ -5,7 +5,7 @@ use hawser_protocol::limits::LIST_EVENT_BYTES;
 use hawser_protocol::rules::unix_time;
 use hawser_protocol::wire::list_entry::Event;
 use hawser_protocol::wire::{
-    Certificate, Claim, Grant, ListEntry, Message, Reason, Recovery, Stock,
+    Certificate, Claim, Grant, ListEntry, Message, Reason, Recovery, Revocation, Stock,
 };
 use hawser_protocol::{AccountId, BadCredential, Denial, DeviceId, DirectoryKey, Trust, handle};
 
@@ -45,11 +45,22 @@ pub(crate) struct ListRequest {
     pub(crate) known: u64,
     /// For a Hello with a recovery code: what the device has signed.
     pub(crate) recovery: Option<Box<Recovery>>,
+    /// For an Amendment that may have been lost.
+    pub(crate) given_back: Option<GivenBack>,
     /// Filled in by the check.
     pub(crate) account: AccountId,
     entry: ListEntry,
     pub(crate) revocations: Vec<ListEntry>,
     pub(crate) skeleton: String,
+}
+
+#[derive(Clone)]
+pub(crate) struct GivenBack {
+    pub(crate) evidence: Revocation,
+    /// The certificate of the device that it revokes.
+    pub(crate) target: Certificate,
+    /// When the relays resumed after whatever they have lost.
+    pub(crate) resumed_ms: u64,
 }
 
 impl DeviceRequest {
@@ -59,6 +70,7 @@ impl DeviceRequest {
             event,
             known,
             recovery,
+            given_back: None,
             account,
             entry,
             revocations,
@@ -117,6 +129,13 @@ impl ListRequest {
             }
             Event::Amended(amendment) => {
                 self.account = amendment.account;
+                if let Some(GivenBack { evidence, target, .. }) = &mut self.given_back {
+                    keys.trust.verify_revocation(evidence, target, 0)?;
+                    // What that has not checked is not kept.
+                    evidence.countersignature.take_if(|_| !amendment.needs_countersignature());
+                    amendment.signer().is_none().then(|| evidence.revoker.clear());
+                    return Ok(());
+                }
                 self.entry.countersignature =
                     amendment.needs_countersignature().then(|| keys.key.countersign(&amendment));
                 Ok(())
@@ -137,6 +156,10 @@ impl ListRequest {
 
     /// The entry for the log, once the request has been checked.
     pub(crate) fn action(&self) -> Action {
+        if let Some(GivenBack { evidence, resumed_ms, .. }) = &self.given_back {
+            let (evidence, resumed_ms) = (evidence.encode_to_vec().into(), *resumed_ms);
+            return Action::TakeBack { evidence, resumed_ms };
+        }
         let (entry, skeleton) = (self.entry.encode_to_vec().into(), self.skeleton.clone());
         let (account, revocations) =
             (self.account, self.revocations.iter().map(|it| it.encode_to_vec().into()).collect());

@@ -104,6 +104,10 @@ impl Sequencer {
         });
         SavedAccount {
             subscribers: subscribers.collect(),
+            bars: account
+                .valid_devices()
+                .filter_map(|it| self.state.directory(id).bar_of(it.id))
+                .collect(),
             list: list_from(id, self.state.directory(id).entries(id), 0),
             skeleton: skeleton.into(),
             blocks: self.state.block_list(id).cloned(),

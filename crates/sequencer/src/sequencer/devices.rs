@@ -8,20 +8,22 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_mls::KeyPackage;
-use hawser_protocol::limits::{GROUP_MEMBERS, KEY_PACKAGE_BYTES, STOCK_PACKAGES, last_batch};
+use hawser_protocol::limits::{
+    GROUP_MEMBERS, KEY_PACKAGE_BYTES, LIST_EVENT_BYTES, STOCK_PACKAGES, last_batch,
+};
 use hawser_protocol::wire::list_entry::Event;
 use hawser_protocol::wire::{
-    Certificate, Claim, Claimed, Enrolment, Hello, ListEntry, Message, NodeCount, Ready, Reason,
-    Stock,
+    Amendment, Certificate, Claim, Claimed, Enrolment, Hello, ListEntry, Message, NodeCount, Ready,
+    Reason, Revocation, Stock,
 };
-use hawser_protocol::{About, Denial, DeviceId, Ending};
+use hawser_protocol::{About, Denial, DeviceId, Ending, V7};
 
 use super::list_gate::{Admission, forgotten};
 use super::lookups::list_from;
 use super::{Sequencer, not_leading};
 use crate::entry::Action;
 use crate::history::Stream;
-use crate::job::{DeviceRequest, ListRequest, Payer, Work};
+use crate::job::{DeviceRequest, GivenBack, ListRequest, Payer, Work};
 use crate::layout::ShardId;
 use crate::origin::{Now, Origin};
 use crate::output::{Output, Purpose, Ticket};
@@ -123,6 +125,52 @@ impl Sequencer {
         event: Event,
     ) -> Result<(), Denial> {
         self.check(origin, about, DeviceRequest::list(event, 0, None));
+        Ok(())
+    }
+
+    /// A device can have the authority's revocation only from a list, so that is evidence by itself.
+    pub(super) fn take_amendment(
+        &mut self,
+        origin: Origin,
+        about: About,
+        amendment: Amendment,
+    ) -> Result<(), Denial> {
+        let is_given_back = amendment.signer_key.is_empty() && origin.device != DeviceId::default();
+        match amendment.revoked().filter(|_| is_given_back) {
+            Some(device) => {
+                let amendment = Some(amendment);
+                self.take_back(origin, about, Revocation { device, amendment, ..<_>::default() })
+            }
+            None => self.amend(origin, about, Event::Amended(amendment)),
+        }
+    }
+
+    /// Takes a revocation that a restore or a rollback may have lost. Where there can have been none,
+    /// it is only its amendment.
+    pub(super) fn take_back(
+        &mut self,
+        origin: Origin,
+        about: About,
+        evidence: Revocation,
+    ) -> Result<(), Denial> {
+        if evidence.encoded_len() > 2 * LIST_EVENT_BYTES {
+            return Err(
+                Reason::TooLarge.because("that is more than an amendment and a certificate")
+            );
+        }
+        let amendment = evidence.amendment.clone();
+        let amendment = amendment.filter(|it| it.revoked() == Some(evidence.device));
+        let amendment = amendment.ok_or_else(|| Reason::Malformed.because("it revokes nothing"))?;
+        let shard = self.state.layout.device_shard(evidence.device);
+        let resumed_ms = self.state.resumed_ms(shard).filter(|_| self.versions.in_force >= V7);
+        let target = self.state.device(evidence.device).map(|it| self.state.certificate(it));
+        let mut request = DeviceRequest::list(Event::Amended(amendment), 0, None);
+        if let (DeviceRequest::List(request), Some(target), Some(resumed_ms)) =
+            (&mut request, target, resumed_ms)
+        {
+            request.given_back = Some(GivenBack { evidence, target, resumed_ms });
+        }
+        self.check(origin, about, request);
         Ok(())
     }
 

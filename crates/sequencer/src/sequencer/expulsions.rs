@@ -145,6 +145,10 @@ impl Sequencer {
         };
         let due = devices.iter().filter(is_due);
         let revocations = Vec::from_iter(due.filter_map(|device| state.revocation(*device)));
+        // No member would believe a bar that has no evidence, so that waits for the operator.
+        if revocations.is_empty() {
+            return 0;
+        }
         revocations.iter().for_each(|_| scheduler.note_ended(owner, now));
         let work = DEPARTURE + REVOCATION * revocations.len();
         self.depart(group, Warrants { removals: Vec::new(), revocations });

@@ -71,6 +71,9 @@ pub struct DeviceReport {
     pub valid_until_ms: u64,
     /// How it ended, if it has.
     pub ended: Option<Ending>,
+    /// Whether the relays refuse it for a revocation that was lost, although its list has it as valid.
+    #[serde(default)]
+    pub is_barred: bool,
     /// The groups of which it is still a member, as far as the answer has room.
     pub groups: Vec<GroupId>,
     /// Whether it may be in others too.
@@ -134,6 +137,8 @@ pub enum AccountQuery {
     InvitingAfter(Option<AccountId>),
 }
 
+/// How many barred devices are named at once.
+const BARRED: usize = 32;
 /// How many accounts are described at once.
 const PAGE: usize = 200;
 /// The most groups that are listed for an account's valid devices, and again for its others. A page
@@ -215,6 +220,11 @@ impl Sequencer {
         })
     }
 
+    /// The first few of the devices that are [barred](DeviceReport::is_barred).
+    pub fn barred_devices(&self) -> Vec<DeviceId> {
+        self.state.directories().flat_map(|it| it.barred()).take(BARRED).collect()
+    }
+
     /// Describes accounts.
     pub fn inspect_accounts(&mut self, now: Now, query: &AccountQuery) -> Vec<AccountReport> {
         self.now = now;
@@ -252,7 +262,8 @@ impl Sequencer {
                 _ => GROUPS / account.devices().len(),
             });
             for it in &mut report.devices {
-                it.is_shut_out = self.shut_out.advance(state, it.device, &mut checks);
+                it.is_shut_out =
+                    !it.is_barred && self.shut_out.advance(state, it.device, &mut checks);
             }
             if matches!(query, AccountQuery::Id(_)) && !report.is_closed {
                 report.only_admin_of = self.only_admin_of(&report);
@@ -319,6 +330,7 @@ impl Sequencer {
                 enrolled_ms: listed.enrolled_ms,
                 valid_until_ms: listed.valid_until_ms,
                 ended: listed.ended.map(|(ending, _)| ending),
+                is_barred: self.state.directory(account.id()).is_barred(listed.id),
                 groups,
                 more_groups,
                 is_shut_out: false,

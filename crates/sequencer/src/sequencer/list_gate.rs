@@ -17,7 +17,7 @@ use hawser_protocol::wire::{
 use hawser_protocol::{Account, AccountId, Denial, DeviceId};
 
 use self::growth::ClerkAllowances;
-use crate::job::ListRequest;
+use crate::job::{GivenBack, ListRequest};
 use crate::origin::Now;
 use crate::owner::Owner;
 use crate::scheduler::Buckets;
@@ -109,7 +109,13 @@ impl ListGate {
                 |it| if it { Err(forgotten()) } else { self.holds(&account, sender, request) },
             )
             .and_then(|it| if it { Err(held()) } else { Ok(()) })
-            .and_then(|()| judge(&mut account, sender, request, now.wall_ms));
+            .and_then(|()| match &request.given_back {
+                Some(GivenBack { evidence, resumed_ms, .. }) => {
+                    let ended = state.directory(id).ended_by(&account, evidence, *resumed_ms)?;
+                    Ok(if ended.is_empty() { Verdict::Repeat } else { Verdict::Accepted })
+                }
+                None => judge(&mut account, sender, request, now.wall_ms),
+            });
         // If the copy took the entry, it is no longer the list that has been applied.
         if !matches!(verdict, Ok(Verdict::Accepted)) {
             self.keep_account(account);
@@ -118,6 +124,9 @@ impl ListGate {
         if !matches!(verdict, Verdict::Repeat) {
             state.shard(state.layout.account_shard(id)).revoked_clerks.check(&request.event)?;
             growth?;
+            if request.given_back.is_none() {
+                state.directory(id).check_unbarred(id, &request.event)?;
+            }
         }
         match verdict {
             Verdict::Repeat => return Ok(Admission::Repeat),

@@ -248,7 +248,7 @@ impl Sequencer {
         let is_limited = match request.kind {
             Some(Commit(_) | Create(_) | Enter(_) | Propose(_) | Register(_) | Stock(_)) => true,
             Some(Kind::ReadGapAnswer(_)) => true,
-            Some(Amend(_)) => self.job_quota.has_job(device),
+            Some(Amend(_) | Kind::GiveBack(_)) => self.job_quota.has_job(device),
             Some(Ask(_) | Kind::OfferSeats(_)) => {
                 self.job_quota.has_job(device) && self.lacks_tree(group)
             }
@@ -303,7 +303,8 @@ impl Sequencer {
             Some(Kind::Hello(hello)) => self.enrol(origin, about, hello),
             Some(Kind::Stock(stock)) => self.stock(origin, about, stock),
             Some(Kind::Claim(claim)) => self.claim(origin, about, claim),
-            Some(Kind::Amend(it)) => self.amend(origin, about, Event::Amended(it)),
+            Some(Kind::Amend(it)) => self.take_amendment(origin, about, it),
+            Some(Kind::GiveBack(it)) => self.take_back(origin, about, *it),
             Some(Kind::Register(grant)) => self.amend(origin, about, Event::Invited(grant)),
             Some(Kind::BlockList(list)) => self.take_block_list(origin, list),
             Some(Kind::LastKnown(known)) => self.take_last_known(origin, known),

@@ -177,6 +177,10 @@ impl StateMachine {
             Action::Admit { account, entry, revocations, skeleton } => {
                 return state.apply_to_list(account, entry, Some(revocations), &skeleton, effects);
             }
+            Action::TakeBack { evidence, resumed_ms } => {
+                let appended = state.directory.take_back(decode(evidence)?, resumed_ms, time_ms);
+                return Ok(state.note_listed(appended, effects));
+            }
             Action::Stock { device: id, batch, one_time, last_resort, expires_ms } => {
                 let until_ms = expires_ms.min(state.retention.stocked_until_ms(time_ms));
                 let Some(device) = state.valid_device(id) else { return Ok(Applied::Routine) };
@@ -299,13 +303,23 @@ impl Shard {
     ) -> Result<Applied, Denial> {
         let entry: ListEntry = decode(entry)?;
         let revocations = revocations.map(|it| it.into_iter().map(decode).collect()).transpose()?;
-        let if_new = entry.event.iter().try_for_each(|it| self.revoked_clerks.check(it));
+        let if_new = entry.event.iter().try_for_each(|it| {
+            self.revoked_clerks.check(it).and_then(|()| self.directory.check_unbarred(account, it))
+        });
         let appended =
             self.directory.append(account, entry, revocations, skeleton, effects.time_ms, if_new);
+        Ok(self.note_listed(appended, effects))
+    }
+
+    fn note_listed(
+        &mut self,
+        appended: Result<Option<Appended>, Denial>,
+        effects: Effects<'_>,
+    ) -> Applied {
         let ended = appended.iter().flatten().flat_map(|it| &it.ended);
         ended.for_each(|device| effects.push.unsubscribe(*device));
         appended.iter().flatten().for_each(|it| self.roll_index.note_listed(it));
-        Ok(Applied::Listed(appended))
+        Applied::Listed(appended)
     }
 
     fn apply_record(

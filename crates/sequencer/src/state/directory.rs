@@ -3,6 +3,8 @@
 //! An account, all its devices and every handle that looks like its own are in one shard, so one
 //! log orders every change to them, and no rule here depends on another shard.
 
+mod bars;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -17,6 +19,7 @@ use hawser_protocol::wire::{
 use hawser_protocol::{Account, AccountId, Denial, DeviceId, InvitationState, ListedDevice};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+pub(super) use self::bars::Bars;
 use super::device::Device;
 use super::handle_key::HandleKey;
 use crate::ending_mark::EndingMark;
@@ -45,6 +48,9 @@ pub(crate) struct Directory {
     /// kept out of the way of a lookup by handle.
     #[serde(skip)]
     name_index: PagedMap<(Arc<str>, AccountId), ()>,
+    /// It is new in format 16.
+    #[serde(skip)]
+    pub(super) bars: Bars,
 }
 
 impl Serialize for Directory {
@@ -159,6 +165,9 @@ impl Directory {
 
     /// The evidence that a device has ended, without replaying its list.
     pub(super) fn revocation(&self, id: DeviceId) -> Option<Revocation> {
+        if let Some(bar) = self.bar_of(id) {
+            return bar.amendment.is_some().then_some(bar);
+        }
         let device = self.device(id).filter(|device| device.ended.is_some())?;
         let entry = self.entries(device.account).get(device.ended_at as usize)?;
         Revocation::from_entry(id, entry, |signer| Some(self.certificate(self.device(signer)?)))
@@ -350,6 +359,9 @@ impl Directory {
     /// Brings a device's record, and its place among the terms, in line with the list.
     fn index(&mut self, account: AccountId, listed: &ListedDevice) {
         let &ListedDevice { id, position, valid_until_ms, ended, .. } = listed;
+        if ended.is_none() && self.is_barred(id) {
+            return;
+        }
         if self.device(id).is_none() {
             self.devices.insert(id, Arc::new(Device::new(account, position)));
         }
@@ -358,6 +370,7 @@ impl Directory {
         if let Some((ending, position)) = ended {
             device.end(ending, position);
             self.ended.insert(id, self.last_ending);
+            self.bars.remove(&id);
         }
         self.terms.remove(&(old_until_ms, id));
         if ended.is_none() {

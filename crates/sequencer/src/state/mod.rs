@@ -252,7 +252,13 @@ impl State {
         self.shards().filter_map(|shard| shard.continuity.restored_ms()).chain(restores).max()
     }
 
-    /// A span that ends then, and covers all that has been lost.
+    /// From when on a shard's entries follow all that it has lost, if it can have lost any. Its last cold
+    /// start stands in for a proof that has yet to come.
+    pub(crate) fn resumed_ms(&self, shard: ShardId) -> Option<u64> {
+        self.restored_ms().into_iter().chain(self.shard(shard).continuity.cold_start_ms()).min()
+    }
+
+    /// A span that ends when the relays were last restored, and covers all that has been lost.
     pub(crate) fn lost_span(&self) -> Option<std::ops::Range<u64>> {
         // A backup's pages are read one after another, and an idle shard's log may be an hour old.
         const MARGIN_MS: u64 = hawser_protocol::limits::DAY_MS;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use hawser_protocol::{DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
+use super::directory::Bars;
 use super::held_reports::HeldReports;
 use super::{SkippedTime, Snapshot};
 use crate::continuity::Branches;
@@ -21,6 +22,7 @@ pub(super) struct Added {
     skipped_time: SkippedTime,
     held: PagedMap<GroupId, Arc<HeldReports>>,
     saved_ms: u64,
+    bars: Bars,
 }
 
 impl Added {
@@ -31,16 +33,19 @@ impl Added {
         let skipped_time = snapshot.shard.skipped_time.clone();
         let held = snapshot.restoration.held.clone();
         let saved_ms = snapshot.restoration.saved_ms;
+        let bars = snapshot.shard.directory.bars.clone();
         let is_empty = held.is_empty()
+            && bars.is_empty()
             && saved_ms == 0
             && reported.is_empty()
             && branches.is_empty()
             && skipped_time.is_empty();
-        (!is_empty).then_some(Self { reported, branches, skipped_time, held, saved_ms })
+        (!is_empty).then_some(Self { reported, branches, skipped_time, held, saved_ms, bars })
     }
 
     pub(super) fn complete(self, mut snapshot: Snapshot) -> Snapshot {
-        let Self { reported, branches, skipped_time, held, saved_ms } = self;
+        let Self { reported, branches, skipped_time, held, saved_ms, bars } = self;
+        snapshot.shard.directory.bars = bars;
         snapshot.restoration.saved_ms = saved_ms;
         snapshot.shard.skipped_time = skipped_time;
         snapshot.restoration.held = held;

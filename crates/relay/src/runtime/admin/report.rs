@@ -92,6 +92,7 @@ struct Inside {
     /// In order of shard.
     rollbacks: Vec<Option<Rollback>>,
     halts: HaltCounts,
+    barred_devices: Vec<String>,
     draining_edges: BTreeSet<String>,
     revoked_edges: BTreeSet<String>,
     node: node::Stats,
@@ -183,6 +184,7 @@ impl Report {
             draining_edges: inside.draining_edges.clone(),
             revoked_edges: inside.revoked_edges.clone(),
             halts: inside.halts,
+            barred_devices: std::mem::take(&mut inside.barred_devices),
             certificate_expires_s: certificate.expires_s(),
             web_certificate: certificate.web_status(address),
             push_key,
@@ -267,6 +269,7 @@ impl Inside {
             nodes: nodes(node, &cluster),
             cluster,
             halts: node.count_halts(),
+            barred_devices: node.barred_devices().iter().map(ToString::to_string).collect(),
             draining_edges: short_names(node.draining_edges()),
             revoked_edges: short_names(&node.decrees().revoked_edges),
             node: node.stats(),
