@@ -43,6 +43,7 @@ pub(crate) struct Fleet {
     /// What every relay and member is started with.
     pub(crate) environment: Vec<(&'static str, PathBuf)>,
     tables: String,
+    confirms_leaps: bool,
     /// The handles that have an account.
     invited: Mutex<BTreeSet<String>>,
     /// A loopback address of its own, so that no port is contended.
@@ -69,9 +70,17 @@ impl Fleet {
             Command::new(HAWSER).args(["init", "--name=test"]).arg(dir.path()).args(nodes).output();
         assert!(init.as_ref().unwrap().status.success(), "{init:?}");
         let federation = Federation::load(&dir.path().join("federation.toml")).unwrap();
-        let (environment, processes, invited) = Default::default();
-        let mut fleet =
-            Self { federation, dir, environment, tables: tables.into(), host, processes, invited };
+        let (environment, processes, invited, confirms_leaps) = Default::default();
+        let mut fleet = Self {
+            federation,
+            dir,
+            environment,
+            tables: tables.into(),
+            confirms_leaps,
+            host,
+            processes,
+            invited,
+        };
         (0..count).for_each(|node| fleet.configure(node));
         fleet
     }
@@ -81,8 +90,8 @@ impl Fleet {
         let host = Ipv4Addr::from_bits(NEXT_HOST.fetch_add(1, Ordering::Relaxed)).to_string();
         let federation = Federation::load(&dir.path().join("federation.toml")).unwrap();
         let processes = federation.nodes.iter().map(|_| None).collect();
-        let (environment, tables, invited) = Default::default();
-        Self { federation, dir, environment, tables, host, processes, invited }
+        let (environment, tables, invited, confirms_leaps) = Default::default();
+        Self { federation, dir, environment, tables, confirms_leaps, host, processes, invited }
     }
 
     fn configure(&mut self, node: usize) {
@@ -119,6 +128,7 @@ impl Fleet {
             }
             (status == 200).then_some(())
         });
+        self.confirm_leap();
     }
 
     /// Certifies the next relay and starts it, but does not add it.
@@ -137,13 +147,14 @@ impl Fleet {
         eventually("the new relay", || self.get(place, "/healthz"));
     }
 
-    /// Has the processes that start from now on follow [`Self::skip_to`], by the harness's shim.
+    /// Has the processes that start from now on follow [`Self::skip_to`], by the harness's shim. The
+    /// operator's clock does too, and she confirms each leap.
     pub(crate) fn with_movable_clock(mut self) -> Self {
-        self.environment.push(("HAWSER_FOLLOW_CLOCK_LEAPS", "yes".into()));
+        self.confirms_leaps = true;
         self.with_wrong_clock()
     }
 
-    /// The same, but relays judge each leap as they do by default.
+    /// The same, but nobody confirms any.
     pub(crate) fn with_wrong_clock(mut self) -> Self {
         let [library, clock] = ["shim.so", "clock"].map(|name| self.dir.path().join(name));
         let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/harness/shim/shim.c");
@@ -160,6 +171,24 @@ impl Fleet {
     pub(crate) fn skip_to(&self, days: f64) {
         let clock = File::options().write(true).open(self.dir.path().join("clock")).unwrap();
         clock.write_all_at(&((days * 86_400e9) as i64).to_ne_bytes(), 0).unwrap();
+        self.confirm_leap();
+    }
+
+    /// Plays the operator, until each relay that takes devices has seen the clocks and goes by them.
+    fn confirm_leap(&self) {
+        let running = self.processes.iter().enumerate().filter(|(_, it)| it.is_some());
+        for (node, _) in running.filter(|_| self.confirms_leaps) {
+            eventually("the time to be confirmed", || {
+                let Some((200, page)) = self.get(node, "/status") else { return Some(()) };
+                let status: Value = serde_json::from_str(&page).unwrap();
+                let ms = |name: &str| status[name].as_u64().unwrap();
+                if ms("unconfirmed_leap_ms") > 0 {
+                    let mut command = self.admin_command(&["confirm-time"]);
+                    command.envs(self.environment.clone()).output().unwrap();
+                }
+                (status["serving"] != true || ms("clock_ms") < ms("time_ms") + 60_000).then_some(())
+            });
+        }
     }
 
     /// The address for devices that the node with this number has, or would have.
