@@ -190,6 +190,26 @@ fn it_keeps_to_its_machines_clock_unless_that_leaps_by_days() {
     hawser.ok(&["create", "Notes"]);
 }
 
+/// Bug VR8.
+#[test]
+fn leaps_that_come_one_after_another_count_together() {
+    let (clock, mut hawser) = (Fleet::init(1, "").with_wrong_clock(), Installation::new(7780));
+    hawser.environment.clone_from(&clock.environment);
+    let started = hawser.start();
+    let days = |name: &str| {
+        let page = hawser.get(7782, "/status");
+        let status: Value = serde_json::from_str(page.split_once("\r\n\r\n")?.1).ok()?;
+        Some((status[name].as_f64()? / 86_400e3).round())
+    };
+    let today = eventually("the time", || days("time_ms"));
+    clock.skip_to(2.0);
+    eventually("the first leap", || days("time_ms").filter(|it| *it >= today + 2.0));
+    clock.skip_to(4.0);
+    eventually("the doubt", || days("unconfirmed_leap_ms").filter(|it| *it == 2.0));
+    hawser.ok(&["enrol", text(&started.1["code"])]);
+    assert_eq!(days("unconfirmed_leap_ms"), Some(2.0));
+}
+
 #[test]
 fn a_start_that_cannot_work_says_why_and_makes_nothing() {
     let hawser = Installation::new(7630);

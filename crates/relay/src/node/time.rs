@@ -9,6 +9,10 @@ use super::Node;
 /// The longest leap of its own clock that a node takes for a sleep, once it has served. It is a long
 /// weekend, and if the clock was wrong, an invitation of the usual week still works.
 const SLEEP_MAX_MS: u64 = 3 * 86_400_000;
+/// Such leaps count together, as a token bucket that fills in this long awake. Nobody wakes a machine
+/// for less, night after night, but a clock that is running away leaps again at once.
+const SLEEP_REFILL_MS: u64 = 10 * 60_000;
+const SLEEP_PER_MS: u64 = SLEEP_MAX_MS / SLEEP_REFILL_MS;
 
 /// The wall clocks that are offered as evidence of a leap, with no person's word.
 #[derive(Default)]
@@ -19,6 +23,8 @@ pub(super) struct OfferedClocks {
     has_own: bool,
     is_own_declined: bool,
     has_served: bool,
+    /// For how long the node will have been awake when it may again sleep for [`SLEEP_MAX_MS`].
+    rested_at_ms: u64,
 }
 
 impl Node {
@@ -65,10 +71,16 @@ impl Node {
         let (from_ms, leap_ms) = (self.now.wall_ms, self.trusted_time.leap_ms());
         let span = from_ms..offered_ms.unwrap_or(0).min(from_ms + leap_ms);
         self.offered_clocks.has_served |= self.is_serving();
-        let OfferedClocks { has_own, has_served, .. } = self.offered_clocks;
-        let is_long = has_own && has_served && leap_ms > SLEEP_MAX_MS;
+        let OfferedClocks { has_own, has_served, rested_at_ms, .. } = self.offered_clocks;
+        let awake_ms = self.clock.awake().as_millis() as u64;
+        let rested_at_ms = rested_at_ms.max(awake_ms) + leap_ms / SLEEP_PER_MS;
+        let is_sleep = has_own && has_served;
+        let is_long = is_sleep && rested_at_ms > awake_ms + SLEEP_REFILL_MS;
         let is_declined = !span.is_empty() && (is_long || !self.sequencer.may_skip(&span));
         if !is_declined {
+            if is_sleep && !span.is_empty() {
+                self.offered_clocks.rested_at_ms = rested_at_ms;
+            }
             self.skip_to(span.end);
         } else if self.offered_clocks.has_own && !self.offered_clocks.is_own_declined {
             tracing::error!(
