@@ -41,12 +41,10 @@ impl Recorder<'_> {
         entries.iter_mut().for_each(|entry| self.siblings.widen_decline(device, entry));
         self.siblings.note(device, events, &entries, now_ms);
         let restarted = events.iter().filter_map(|event| match event {
-            Event::Group(_, GroupEvent::RestartChanged(Some(new))) if !new.is_direct() => {
-                Some(device.conversation(*new))
-            }
+            Event::Group(_, GroupEvent::RestartChanged(Some(new))) => Some(*new),
             _ => None,
         });
-        let continuations = restarted.flat_map(|it| Continuation::of(device, it)).collect();
+        let continuations = restarted.flat_map(|it| Continuation::leading_to(device, it)).collect();
         Recorded { entries, continuations, moves }
     }
 }

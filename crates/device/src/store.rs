@@ -95,6 +95,8 @@ pub(crate) enum Key {
     Sweeps,
     /// The generation in which what was queued in this one has gone on.
     Moved(GroupId),
+    /// The direct conversation that this one continues, as its handle has a new account.
+    Reinvited(crate::base::conversation::ConversationId),
 }
 
 /// Names one of a group's pages. It is stored as one number, whose low half is the variant's own.

@@ -30,10 +30,18 @@ impl Continuation {
         ConversationId::of(self.group) != self.conversation
     }
 
-    pub(crate) fn of(
-        device: &Device,
-        conversation: ConversationId,
-    ) -> impl Iterator<Item = Self> + use<> {
+    /// Those to apply now that this group continues another. One stands for all of a direct conversation's
+    /// generations with one account.
+    pub(crate) fn leading_to(device: &Device, group: GroupId) -> Vec<Self> {
+        let conversation = device.conversation(group);
+        if !group.is_direct() {
+            return Self::of(device, conversation).collect();
+        }
+        let own = Self { group: ConversationId::of(group).first(), conversation };
+        Vec::from_iter(own.is_restart().then_some(own))
+    }
+
+    fn of(device: &Device, conversation: ConversationId) -> impl Iterator<Item = Self> + use<> {
         let groups = device.groups_of(conversation).into_iter();
         groups
             .filter(move |it| *it != conversation.first())

@@ -81,7 +81,7 @@ impl PreferenceTable {
     }
 
     fn conversation(&self, group: GroupId) -> String {
-        let restarted = self.restarts.get(&group.to_string()).cloned();
-        restarted.unwrap_or_else(|| ConversationId::of(group).to_string())
+        let own = ConversationId::of(group).to_string();
+        self.restarts.get(&own).cloned().unwrap_or(own)
     }
 }

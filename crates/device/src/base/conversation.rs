@@ -1,7 +1,8 @@
 //! A conversation's identity, which outlasts its groups.
 //!
 //! Two people's direct conversation has a group for each generation, and a restart continues a frozen
-//! group in a new one. Each group has its own log, in which the numbers of records begin again. So
+//! group in a new one. If a restore loses somebody's account, her next under that handle continues it too.
+//! Each group has its own log, in which the numbers of records begin again. So
 //! whatever names a record goes by group, and whatever the user has chosen goes by conversation.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -54,30 +55,43 @@ pub(crate) struct Conversations {
     pub(crate) predecessors: Predecessors,
 }
 
-/// The frozen group that each restarted one continues. It is derived from the groups, and is not saved.
 #[derive(Debug, Default)]
-pub(crate) struct Predecessors(BTreeMap<GroupId, GroupId>);
+pub(crate) struct Predecessors {
+    /// The frozen group that each restarted one continues. It is derived from the groups, and is not saved.
+    restarts: BTreeMap<GroupId, GroupId>,
+    /// For a direct conversation with a later account of some handle, that with its first, and how many
+    /// there were before.
+    pub(crate) reinvited: BTreeMap<ConversationId, (ConversationId, usize)>,
+}
 
 impl Predecessors {
     /// The ids of a direct conversation's groups link them already, and no other group is part of it.
     pub(crate) fn link(&mut self, old: GroupId, new: GroupId) {
         if !old.is_direct() && !new.is_direct() && self.lineage(old).all(|it| it != new) {
-            self.0.insert(new, old);
+            self.restarts.insert(new, old);
         }
     }
 
     pub(crate) fn conversation(&self, group: GroupId) -> ConversationId {
-        ConversationId::of(self.lineage(group).last().unwrap_or(group))
+        let own = ConversationId::of(self.lineage(group).last().unwrap_or(group));
+        self.reinvited.get(&own).map_or(own, |(first, _)| *first)
+    }
+
+    /// What a direct conversation would be by its ids alone, for each account that its handle has had, in order.
+    pub(crate) fn accounts(&self, conversation: ConversationId) -> Vec<ConversationId> {
+        let later = self.reinvited.iter().filter(|(_, (first, _))| *first == conversation);
+        let later = BTreeMap::from_iter(later.map(|(id, (_, earlier))| (*earlier, *id)));
+        [conversation].into_iter().chain(later.into_values()).collect()
     }
 
     /// The groups that continue this one, the earliest first.
     pub(crate) fn successors(&self, group: GroupId) -> impl Iterator<Item = GroupId> {
-        let next = |old: &GroupId| self.0.iter().find(|it| it.1 == old).map(|it| *it.0);
+        let next = |old: &GroupId| self.restarts.iter().find(|it| it.1 == old).map(|it| *it.0);
         std::iter::successors(Some(group), next).skip(1)
     }
 
     fn lineage(&self, group: GroupId) -> impl Iterator<Item = GroupId> {
-        std::iter::successors(Some(group), |it| self.0.get(it).copied())
+        std::iter::successors(Some(group), |it| self.restarts.get(it).copied())
     }
 }
 

@@ -207,6 +207,7 @@ impl Device {
     }
 
     pub(super) fn set_direct_peer(&mut self, id: GroupId, peer: Option<Person>) {
+        peer.iter().for_each(|it| self.continue_with_handle(id, it));
         if self.cx.conversations.peers.remove(&id) != peer {
             self.cx.output.touch(Key::DirectPeer(id));
         }

@@ -69,6 +69,9 @@ impl Device {
                 Key::Left(_) => return Err(LoadError::Damaged),
                 Key::Declines => device.declines = decode(value)?,
                 Key::Moved(id) => _ = device.cx.conversations.moves.insert(id, decode(value)?),
+                Key::Reinvited(id) => {
+                    device.cx.conversations.predecessors.reinvited.insert(id, decode(value)?);
+                }
                 Key::Sweeps => device.declines.resume_sweeps(decode(value)?),
                 Key::DirectPeer(id) => {
                     drop(device.cx.conversations.peers.insert(id, decode(value)?))
@@ -186,6 +189,7 @@ impl Device {
             Key::Left(_) => None,
             Key::Declines => Some(encode(&self.declines)),
             Key::Moved(id) => self.cx.conversations.moves.get(id).map(encode),
+            Key::Reinvited(id) => self.cx.conversations.predecessors.reinvited.get(id).map(encode),
             Key::Sweeps => Some(encode(&self.declines.sweeps())),
             Key::DirectPeer(id) => self.cx.conversations.peers.get(id).map(encode),
             Key::Blocks => Some(self.blocks.save()),

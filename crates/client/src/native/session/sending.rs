@@ -56,6 +56,9 @@ impl DeviceSession {
         self.check_told(store, group)?;
         let (Outgoing { mut payload, lifetime, file }, now_ms) = (message, self.now_ms());
         if let Some(payload::Kind::Text(Text { lifetime_s, .. })) = &mut payload.kind {
+            // The store may have yet to hear that a direct conversation has just been continued.
+            let first = self.device.conversation(group).first();
+            let group = if group.is_direct() { first } else { group };
             *lifetime_s = preferences::load(store, group)?.decide(lifetime);
         }
         let (id, bytes) = match (file, &payload.kind) {

@@ -219,7 +219,8 @@ pub(super) fn migrate(store: &Store, continuations: Vec<Continuation>) -> Result
 fn conversation(store: &Store, group: GroupId) -> Result<ConversationId, Error> {
     let mut select =
         store.db.prepare_cached("SELECT conversation FROM restarts WHERE group_id = ?")?;
-    let first = select.query_one([group.to_bytes()], |row| row.get(0)).optional()?;
+    let own = ConversationId::of(group).first();
+    let first = select.query_one([own.to_bytes()], |row| row.get(0)).optional()?;
     Ok(ConversationId::of(first.map_or(group, GroupId::from_bytes)))
 }
 
