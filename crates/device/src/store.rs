@@ -192,6 +192,8 @@ pub(crate) enum Part {
     /// There, what the relays said of its past, or else those whom this device has yet to carry into it.
     Origin,
     Unadded,
+    /// And who had been in the frozen one for longest.
+    Elders,
 }
 
 /// The first byte of every key that a driver may

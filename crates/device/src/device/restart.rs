@@ -151,6 +151,7 @@ impl Device {
         self.create_labelled(id, Label { name: &name, topic: &topic }, &heir.policy, now_ms)
             .ok()?;
         self.tell(id, |group, cx| group.inherit(&heir, cx));
+        self.pass_on_standing(old, id);
         self.tell(old, |group, cx| {
             group.hand_on_removals(|_| false, cx);
             group.give_way(id, heir.left_out, cx);
@@ -291,8 +292,15 @@ impl Device {
                 group.clear_founder(cx);
             }
         });
+        self.pass_on_standing(old, id);
         self.replace(old, id);
         Some(())
+    }
+
+    fn pass_on_standing(&mut self, old: GroupId, id: GroupId) {
+        if let Some(elders) = self.groups[&old].legacy().map(|it| it.elders()) {
+            self.tell(id, |group, cx| group.continuation().set_elders(elders, cx));
+        }
     }
 
     /// The ids of a direct conversation's groups show which continues which.

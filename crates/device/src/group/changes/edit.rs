@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use hawser_protocol::handle::selects;
 use hawser_protocol::wire::{LabelTexts, Message, Policy, Reason, Revocation, Who};
-use hawser_protocol::{Denial, DeviceId};
+use hawser_protocol::{AccountId, Denial, DeviceId};
 use serde::{Deserialize, Serialize};
 
 use super::targets::Loss;
@@ -30,6 +30,9 @@ pub(in crate::group) enum Edit {
     Succession,
     /// Ends a deferred [succession](hawser_protocol::succession). No user asks for this either.
     Successor(Deferred),
+    /// Before the last admin leaves a restarted group, promotes whoever would have succeeded her in the
+    /// frozen one. Nor does she ask for this.
+    Elder { leaver: AccountId, elders: Vec<AccountId> },
 }
 
 /// What a member remembers of a deferred succession.
@@ -72,6 +75,9 @@ impl Edit {
             Self::Label(texts) => roster.label_digests().with(texts) == roster.label_digests(),
             Self::Succession => roster.policy().remove() != Who::Anyone,
             Self::Successor(_) => roster.policy().has_admin_in(roster.public()),
+            Self::Elder { leaver, elders } => {
+                elder(*leaver, elders, roster, &BTreeSet::new()).is_none()
+            }
             Self::Parts { rules: requested, promote, demote } => {
                 let admins = HandleSet::from_iter(admins(roster));
                 let mut rules = requested.iter().zip(rules(roster));
@@ -95,6 +101,12 @@ impl Edit {
             Self::Succession => {
                 let remove = Who::AnyoneSparingAdmins.into();
                 return Ok(Policy { remove, ..roster.policy().clone() });
+            }
+            Self::Elder { leaver, elders } => {
+                let nobody = || Reason::Forbidden.because("nobody is to be promoted");
+                let mut policy = roster.policy().clone();
+                policy.admins.push(elder(*leaver, elders, roster, departing).ok_or_else(nobody)?);
+                return Policy::of(&policy.to_extensions());
             }
             Self::Successor(deferred) => {
                 let post = if deferred.restricts_posts { Who::Admins } else { Who::Anyone };
@@ -159,7 +171,9 @@ impl Edit {
                     .any(|((text, old), new)| old != new && text.is_some_and(|it| !it.matches(new)))
             }
             Self::Whole(policy) => policy != after.policy(),
-            Self::Succession | Self::Successor(_) => self.holds_in(before) && !self.holds_in(after),
+            Self::Succession | Self::Successor(_) | Self::Elder { .. } => {
+                self.holds_in(before) && !self.holds_in(after)
+            }
             Self::Parts { rules: requested, promote, demote } => {
                 let mut rules = requested.iter().zip(rules(before).into_iter().zip(rules(after)));
                 let (old, new) = (admins(before), admins(after));
@@ -175,6 +189,25 @@ impl Edit {
         matches!(self, Self::Parts { promote, .. } if promote.contains(&loss.peer.person))
             && loss.is_last
     }
+}
+
+/// If the last admin is leaving with her last device, the first of these people whom the restart seated, and who stays.
+fn elder(
+    leaver: AccountId,
+    elders: &[AccountId],
+    roster: &Roster,
+    departing: &BTreeSet<DeviceId>,
+) -> Option<AccountId> {
+    let roll = roster.roll();
+    let mut admins = roster.policy().admins.iter().filter(|it| roll.contains(**it));
+    let is_last = admins.next() == Some(&leaver)
+        && admins.next().is_none()
+        && roll.place(leaver)?.devices.len() == 1;
+    let stays = |account: &AccountId| {
+        let place = roll.place(*account).filter(|it| it.since <= 1 && *account != leaver);
+        place.is_some_and(|it| it.devices.iter().any(|it| !departing.contains(it)))
+    };
+    elders.iter().copied().find(stays).filter(|_| is_last)
 }
 
 fn rules(roster: &Roster) -> [i32; 3] {

@@ -16,6 +16,9 @@ use crate::base::restart::{RestartPlan, Suspicion};
 use crate::context::{Context, Scope};
 use crate::trust::roster::Roster;
 
+/// For how many people a restart keeps the order of standing.
+const ELDERS: usize = 128;
+
 /// All that a device knows of who belongs in a group.
 pub(crate) struct Legacy<'a> {
     pub(in crate::group) roster: &'a Roster,
@@ -23,6 +26,8 @@ pub(crate) struct Legacy<'a> {
     pub(in crate::group) intents: &'a Intents,
     /// If the group continues another, those whom the user has yet to answer for.
     pub(in crate::group) suspects: &'a [(Peer, Suspicion)],
+    /// And those who had been in that one for longest.
+    pub(in crate::group) elders: &'a [AccountId],
 }
 
 /// What a restarted group begins with.
@@ -153,6 +158,17 @@ impl Legacy<'_> {
             suspects.push((founder.clone(), Suspicion::NoAdmin));
         }
         suspects
+    }
+
+    /// The people of longest standing, in order, through any number of restarts.
+    pub(crate) fn elders(&self) -> Vec<AccountId> {
+        let rank = |account: AccountId| {
+            let since = self.roster.roll().place(account)?.since;
+            let earlier = self.elders.iter().position(|it| since <= 1 && *it == account);
+            Some((earlier.unwrap_or(ELDERS), since, account))
+        };
+        let ranks = BTreeSet::from_iter(self.roster.everyone().filter_map(|it| rank(it.account)));
+        ranks.into_iter().take(ELDERS).map(|(.., account)| account).collect()
     }
 
     /// The devices and the people whose removal is queued.

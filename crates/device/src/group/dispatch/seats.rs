@@ -566,7 +566,8 @@ impl Group {
 
     pub(crate) fn legacy(&self) -> Option<Legacy<'_>> {
         let (roster, suspects) = (self.roster()?, self.seats.suspects.members());
-        Some(Legacy { roster, removals: &self.removals, intents: &self.intents, suspects })
+        let elders = self.seats.continuation.elders.as_deref().unwrap_or_default();
+        Some(Legacy { roster, removals: &self.removals, intents: &self.intents, suspects, elders })
     }
 
     /// Whether the user has asked for a restart.

@@ -19,6 +19,7 @@ use crate::base::wait::Wait;
 use crate::context::{Context, Scope};
 use crate::group::Group;
 use crate::group::changes::asked::Asked;
+use crate::group::changes::edit::Edit;
 use crate::group::changes::intents::IntentKind;
 use crate::group::membership::member::Member;
 use crate::group::send::content::Content;
@@ -127,6 +128,7 @@ impl Group {
         let aim = IntentKind::from(intent);
         if matches!(aim, IntentKind::Leave) {
             self.replace_old_rule(cx);
+            self.promote_elder(cx);
         }
         let asked = self.position_of(aim.takes_access(), cx);
         Ok(self.intents.push(aim, asked, self.outbox.last_id(), cx))
@@ -211,6 +213,16 @@ impl Group {
         {
             let asked = self.position_of(false, cx);
             self.intents.push(IntentKind::SUCCESSION, asked, self.outbox.last_id(), cx);
+        }
+    }
+
+    /// Members take all whom a restart has seated for equals, so the last admin names her successor herself.
+    fn promote_elder(&mut self, cx: &mut Scope) {
+        let Some(elders) = self.seats.continuation.elders.clone() else { return };
+        let edit = Edit::Elder { leaver: cx.device.identity.account(), elders };
+        if self.roster().is_some_and(|it| !edit.holds_in(it)) && !self.is_leaving(cx.device.id) {
+            let asked = self.position_of(false, cx);
+            self.intents.push(IntentKind::Policy(edit), asked, self.outbox.last_id(), cx);
         }
     }
 

@@ -1,6 +1,6 @@
 //! What a restarted group keeps of the frozen one that it continues.
 
-use hawser_protocol::GroupId;
+use hawser_protocol::{AccountId, GroupId};
 use serde::{Deserialize, Serialize};
 
 use super::unadded::Unadded;
@@ -13,6 +13,8 @@ use crate::store::Part;
 pub(crate) struct Continuation {
     pub(in crate::group) origin: Option<Box<Origin>>,
     pub(in crate::group) unadded: Option<Box<Unadded>>,
+    /// The frozen one's people of longest standing, in order, as one commit has seated them all here.
+    pub(in crate::group) elders: Option<Vec<AccountId>>,
 }
 
 /// What a device keeps of a group that another has restarted.
@@ -28,6 +30,11 @@ impl Continuation {
     pub(crate) fn set_origin(&mut self, origin: Origin, cx: &mut Scope) {
         self.origin = Some(Box::new(origin));
         cx.touch(Part::Origin);
+    }
+
+    pub(crate) fn set_elders(&mut self, elders: Vec<AccountId>, cx: &mut Scope) {
+        self.elders = Some(elders);
+        cx.touch(Part::Elders);
     }
 
     /// This device has just founded the group, and is adding these people, some of them by name.

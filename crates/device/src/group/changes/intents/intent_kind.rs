@@ -36,13 +36,15 @@ impl IntentKind {
 
     /// Whether the user asked for it, and so knows its id.
     pub(in crate::group) fn is_users(&self) -> bool {
-        !matches!(self, Self::Policy(Edit::Succession | Edit::Successor(_)))
+        !matches!(self, Self::Policy(Edit::Succession | Edit::Successor(_) | Edit::Elder { .. }))
     }
 
     pub(in crate::group) fn is_for_admins(&self, roster: &crate::trust::roster::Roster) -> bool {
         match self {
             Self::Policy(edit @ Edit::Parts { .. }) => !edit.asks_for_successor(roster),
-            _ => matches!(self, Self::Policy(Edit::Whole(_) | Edit::Succession)),
+            _ => {
+                matches!(self, Self::Policy(Edit::Whole(_) | Edit::Succession | Edit::Elder { .. }))
+            }
         }
     }
 

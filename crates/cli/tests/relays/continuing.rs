@@ -1,0 +1,80 @@
+//! What a conversation keeps when it goes on after a restore.
+
+use crate::backups::{enrol, lose_and_restore};
+use crate::fleet::Fleet;
+use crate::member::{Member, said, text};
+
+/// Bug VR4.
+#[test]
+fn settings_and_keys_hold_for_a_handle_that_is_invited_again() {
+    let mut fleet = Fleet::start(1, "");
+    let ana = Member::enrol(&fleet, "ana", 0);
+    fleet.admin(&["backup", "people"]);
+    Member::enrol(&fleet, "dot", 0);
+    ana.ok(&["send", "@dot", "--once=k", "keyed"]);
+    ana.ok(&["disappear", "@dot", "1h"]);
+    ana.ok(&["mute", "@dot"]);
+    for (folder, seconds) in [("second", 3600), ("third", 60)] {
+        lose_and_restore(&mut fleet, "people");
+        ana.ok(&["status"]);
+        let code = String::from_utf8(fleet.hawser(&["invite", "dot"]).stdout).unwrap();
+        let (dot, _) = enrol(&fleet, folder, code.trim());
+        let sent = ana.ok(&["send", "@dot", "secret"]);
+        ana.ok(&["send", "@dot", "--once=k", "keyed"]);
+        dot.ok(&["accept", "@ana"]);
+        let read = dot.ok(&["read", "@ana"]);
+        assert_eq!(said(&read), ["ana: secret"]);
+        assert_eq!(read.iter().find(|it| it["text"] == "secret").unwrap()["lifetime_s"], seconds);
+        let groups = ana.ok(&["groups"]);
+        let current = groups.iter().find(|it| it["group"] == sent[0]["group"]).unwrap();
+        assert_eq!(current["muted"], true);
+        dot.ok(&["send", "@ana", folder]);
+        let new = said(&ana.ok(&["read", "@dot", "--new"]));
+        assert_eq!(new.last(), Some(&format!("dot: {folder}")));
+        ana.ok(&["disappear", "@dot", "1m"]);
+    }
+}
+
+/// Boss has two groups, each with another member of longest standing, and restarts them so many times.
+/// Once she has gone in this way, each must have that member as its admin.
+fn succeed(restarts: usize, go: fn(&Fleet, &Member, [&str; 2])) {
+    let mut fleet = Fleet::start(1, "");
+    let [boss, ana, ben] = ["boss", "ana", "ben"].map(|it| Member::enrol(&fleet, it, 0));
+    let groups = ["ana", "ben"];
+    for (veteran, newcomer) in [("ana", "ben"), ("ben", "ana")] {
+        let id = text(&boss.ok(&["create", veteran, veteran])[0]["group"]).to_owned();
+        boss.ok(&["add", &id, newcomer]);
+        [&ana, &ben].iter().for_each(|it| drop(it.ok(&["accept", &id])));
+    }
+    let connect = || [&ana, &ben, &boss].iter().for_each(|it| drop(it.ok(&["status"])));
+    for file in (0..restarts).map(|it| format!("people-{it}")) {
+        fleet.admin(&["backup", &file]);
+        lose_and_restore(&mut fleet, &file);
+        connect();
+        groups.iter().for_each(|it| drop(boss.ok(&["restart", it])));
+        connect();
+    }
+    go(&fleet, &boss, groups);
+    for veteran in groups {
+        ana.ok(&["send", veteran, "who is in charge?"]);
+        let admins = ana.ok(&["show", veteran])[0]["policy"]["admins"].take();
+        assert!(admins == serde_json::json!([veteran]), "a newcomer succeeds: {admins}");
+    }
+}
+
+/// Bug WO2.
+#[test]
+fn the_member_of_longest_standing_succeeds_an_admin_who_leaves_a_restarted_group() {
+    for restarts in [1, 2] {
+        succeed(restarts, |_, boss, groups| {
+            groups.iter().for_each(|it| drop(boss.ok(&["leave", it])))
+        });
+    }
+}
+
+/// Open bug WO2. Her own device does nothing, and the others' must all reach the same answer.
+#[test]
+#[should_panic(expected = "a newcomer succeeds")]
+fn and_one_who_is_off_boarded() {
+    succeed(1, |fleet, _, _| drop(fleet.admin(&["offboard", "boss"])));
+}
