@@ -80,6 +80,8 @@ pub(crate) struct LinkFacts {
     pub(crate) version: u32,
     /// The time in the last Ready, from which packed messages are dated.
     pub(crate) ready_ms: u64,
+    /// How far that may be behind.
+    pub(crate) lag_ms: u64,
     /// The nonce in the last Ready, which new codes must bear.
     pub(crate) restart_nonce: u64,
     /// How far the relays' clock was ahead at the last Ready without one, as others may be old images'.

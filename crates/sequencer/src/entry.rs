@@ -165,6 +165,12 @@ pub(crate) enum Action {
         evidence: Bytes,
         resumed_ms: u64,
     },
+    /// A device has renewed at this time by the clocks, which the log's has yet to reach. The entry is as in [`Self::List`].
+    KeepRenewal {
+        device: DeviceId,
+        made_ms: u64,
+        entry: Bytes,
+    },
 }
 
 /// What is logged with such a message, but not sent to members.

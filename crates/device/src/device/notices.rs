@@ -311,6 +311,7 @@ impl Device {
         self.connection.accepted(ready.time_ms, &mut self.cx.rng, self.cx.now_ms);
         self.cx.connected = true;
         (self.cx.link.ready_ms, self.cx.link.restart_nonce) = (ready.time_ms, ready.restart_nonce);
+        self.cx.link.lag_ms = ready.lag_ms;
         self.connection.set_idle_limit(ready.idle_s);
         self.cx.skew.note_greeting(ready.time_ms, self.cx.now_ms);
         if ready.restart_nonce == 0 {

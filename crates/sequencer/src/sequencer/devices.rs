@@ -14,7 +14,7 @@ use hawser_protocol::limits::{
 use hawser_protocol::wire::list_entry::Event;
 use hawser_protocol::wire::{
     Amendment, Certificate, Claim, Claimed, Enrolment, Hello, ListEntry, Message, NodeCount, Ready,
-    Reason, Revocation, Stock,
+    Reason, Revocation, Stock, amendment,
 };
 use hawser_protocol::{About, Denial, DeviceId, Ending, V7};
 
@@ -63,6 +63,7 @@ impl Sequencer {
             Ok(Ready {
                 lost_from_ms: lost.start,
                 lost_until_ms: lost.end,
+                lag_ms: self.renewal_lag_ms(),
                 block_list: differs.then(|| blocks.cloned().unwrap_or_default()),
                 held_ms: Some(self.state.held_ms(id).unwrap_or(0)),
                 time_ms: now.wall_ms,
@@ -222,6 +223,28 @@ impl Sequencer {
         Ok(())
     }
 
+    /// How far the time may be behind, if the logs can keep a renewal until it has caught up.
+    fn renewal_lag_ms(&self) -> u64 {
+        if self.versions.in_force >= V7 { self.clock_lag_ms } else { 0 }
+    }
+
+    /// The entry that keeps a renewal which is due by the clocks, but not by the log's time.
+    fn early_renewal(&self, shard: ShardId, request: &ListRequest) -> Option<Action> {
+        let Event::Amended(amendment) = &request.event else { return None };
+        let is_renewal = matches!(amendment.action, Some(amendment::Action::Renew(_)));
+        let device = amendment.signer().filter(|_| is_renewal && self.renewal_lag_ms() > 0)?;
+        let due_ms = self.state.account(request.account).device(device)?.renew_from_ms();
+        let time_ms = self.log_time_ms(shard);
+        let made_ms = time_ms.saturating_add(self.renewal_lag_ms());
+        let entry = ListEntry { event: Some(request.event.clone()), ..ListEntry::default() };
+        let entry = entry.encode_to_vec().into();
+        (time_ms < due_ms && due_ms <= made_ms).then_some(Action::KeepRenewal {
+            device,
+            made_ms,
+            entry,
+        })
+    }
+
     /// Logs the expiry of some of a shard's devices whose terms are over.
     pub(super) fn expire_devices(&mut self, shard: ShardId) {
         let overdue = self.state.shard(shard).directory.overdue(self.log_time_ms(shard));
@@ -307,7 +330,10 @@ impl Sequencer {
                     voided_ms,
                     self.now,
                 )? {
-                    Admission::Log => (shard, request.action()),
+                    Admission::Log => (
+                        shard,
+                        self.early_renewal(shard, &request).unwrap_or_else(|| request.action()),
+                    ),
                     Admission::Repeat => {
                         self.answer_listed(origin, *request)?;
                         self.answer_revokers();

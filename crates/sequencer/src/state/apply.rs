@@ -181,6 +181,12 @@ impl StateMachine {
                 let appended = state.directory.take_back(decode(evidence)?, resumed_ms, time_ms);
                 return Ok(state.note_listed(appended, effects));
             }
+            Action::KeepRenewal { device, made_ms, entry } => {
+                state.directory.keep_renewal(device, made_ms, &entry);
+                let answer =
+                    Reason::Invalid.because("it is kept until the relays' time has caught up");
+                return Ok(Applied::Listed(Err(answer)));
+            }
             Action::Stock { device: id, batch, one_time, last_resort, expires_ms } => {
                 let until_ms = expires_ms.min(state.retention.stocked_until_ms(time_ms));
                 let Some(device) = state.valid_device(id) else { return Ok(Applied::Routine) };

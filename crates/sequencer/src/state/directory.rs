@@ -4,6 +4,7 @@
 //! log orders every change to them, and no rule here depends on another shard.
 
 mod bars;
+mod renewals;
 
 use std::sync::Arc;
 
@@ -20,6 +21,7 @@ use hawser_protocol::{Account, AccountId, Denial, DeviceId, InvitationState, Lis
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub(super) use self::bars::Bars;
+pub(super) use self::renewals::KeptRenewals;
 use super::device::Device;
 use super::handle_key::HandleKey;
 use crate::ending_mark::EndingMark;
@@ -48,9 +50,11 @@ pub(crate) struct Directory {
     /// kept out of the way of a lookup by handle.
     #[serde(skip)]
     name_index: PagedMap<(Arc<str>, AccountId), ()>,
-    /// It is new in format 16.
+    /// These two are new in format 16.
     #[serde(skip)]
     pub(super) bars: Bars,
+    #[serde(skip)]
+    pub(super) renewals: KeptRenewals,
 }
 
 impl Serialize for Directory {
@@ -279,6 +283,11 @@ impl Directory {
         time_ms: u64,
         if_new: Result<(), Denial>,
     ) -> Result<Option<Appended>, Denial> {
+        if matches!(entry.event, Some(Event::Expired(_)))
+            && let Some(renewed) = self.renew_overdue(id, time_ms)
+        {
+            return Ok(Some(renewed));
+        }
         let mut account = self.account(id);
         let position = account.head().length;
         let old_name = account.display_name().to_owned();
@@ -371,6 +380,9 @@ impl Directory {
             device.end(ending, position);
             self.ended.insert(id, self.last_ending);
             self.bars.remove(&id);
+        }
+        if ended.is_some() || old_until_ms != valid_until_ms {
+            self.renewals.remove(&id);
         }
         self.terms.remove(&(old_until_ms, id));
         if ended.is_none() {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use hawser_protocol::{DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
-use super::directory::Bars;
+use super::directory::{Bars, KeptRenewals};
 use super::held_reports::HeldReports;
 use super::{SkippedTime, Snapshot};
 use crate::continuity::Branches;
@@ -23,6 +23,7 @@ pub(super) struct Added {
     held: PagedMap<GroupId, Arc<HeldReports>>,
     saved_ms: u64,
     bars: Bars,
+    renewals: KeptRenewals,
 }
 
 impl Added {
@@ -34,18 +35,29 @@ impl Added {
         let held = snapshot.restoration.held.clone();
         let saved_ms = snapshot.restoration.saved_ms;
         let bars = snapshot.shard.directory.bars.clone();
+        let renewals = snapshot.shard.directory.renewals.clone();
         let is_empty = held.is_empty()
+            && renewals.is_empty()
             && bars.is_empty()
             && saved_ms == 0
             && reported.is_empty()
             && branches.is_empty()
             && skipped_time.is_empty();
-        (!is_empty).then_some(Self { reported, branches, skipped_time, held, saved_ms, bars })
+        (!is_empty).then_some(Self {
+            reported,
+            branches,
+            skipped_time,
+            held,
+            saved_ms,
+            bars,
+            renewals,
+        })
     }
 
     pub(super) fn complete(self, mut snapshot: Snapshot) -> Snapshot {
-        let Self { reported, branches, skipped_time, held, saved_ms, bars } = self;
+        let Self { reported, branches, skipped_time, held, saved_ms, bars, renewals } = self;
         snapshot.shard.directory.bars = bars;
+        snapshot.shard.directory.renewals = renewals;
         snapshot.restoration.saved_ms = saved_ms;
         snapshot.shard.skipped_time = skipped_time;
         snapshot.restoration.held = held;

@@ -109,6 +109,7 @@ impl Directory {
         let term = (device.valid_until_ms, id);
         device.end(Ending::Revoked, 0);
         self.terms.remove(&term);
+        self.renewals.remove(&id);
         self.last_ending = self.last_ending.next(time_ms);
         self.ended.insert(id, self.last_ending);
         self.bars.insert(id, evidence.encode_to_vec().into());
