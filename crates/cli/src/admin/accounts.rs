@@ -118,13 +118,16 @@ impl Accounts {
         };
         let millis = |span: Duration| span.as_millis().try_into().unwrap_or(u64::MAX);
         let view: Status = self.console.order(&self.node.borrow(), &Order::Status)?;
+        let now_ms = millis(SystemTime::UNIX_EPOCH.elapsed()?);
+        // It runs out by the cluster's time, which never goes back after clocks that were ahead.
+        let lead_ms = view.time_ms.saturating_sub(now_ms);
         let terms = Terms {
-            enrol_within_ms: millis(invitee.expires_in),
+            enrol_within_ms: millis(invitee.expires_in).saturating_add(lead_ms),
             term_ms: millis(invitee.valid_for),
             serial,
             is_recovery,
             restart_nonce: view.restart_nonce,
-            ..Terms::new(account, &name, millis(SystemTime::UNIX_EPOCH.elapsed()?))
+            ..Terms::new(account, &name, now_ms)
         };
         super::node_count::check_folder(&self.console.directory.federation, &view)?;
         let federation = self.console.directory.federation.for_devices();

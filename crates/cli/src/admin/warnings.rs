@@ -113,7 +113,7 @@ fn time_ahead(survey: &Survey) -> Option<String> {
     let minutes = leads.iter().min().filter(|_| 2 * leads.len() > survey.0.len())?;
     Some(format!(
         "the cluster's time is {} ahead of most nodes' clocks. Check NTP on every node. If the clocks \
-         are right now, they have been ahead, and invitations expire that much sooner.",
+         are right now, they have been ahead, and clerks' keys expire that much sooner.",
         humantime::format_duration(Duration::from_secs(60 * minutes))
     ))
 }

@@ -202,3 +202,34 @@ fn status_warns_if_the_cluster_has_followed_clocks_that_were_ahead() {
         warnings(&fleet).contains("ahead of most nodes' clocks").then_some(())
     });
 }
+
+/// Bug TR3.
+#[test]
+fn an_invitation_works_although_the_clusters_time_is_ahead_by_more_than_its_life() {
+    let fleet = fleet().with_movable_clock().launched();
+    await_clocks(&fleet, 10);
+    Member::enrol(&fleet, "ana", 0);
+    fleet.skip_to(0.0);
+    Member::enrol(&fleet, "ben", 0);
+}
+
+/// Bug XK3. Both have terms of five days, and only Bram uses his phone on the third.
+#[test]
+fn a_device_that_was_used_while_the_time_lagged_does_not_expire() {
+    let mut fleet = fleet().with_wrong_clock().launched();
+    let [ada, bram, operator] = ["ada", "bram", "operator"].map(|it| Member::at(&fleet, it));
+    for (member, name) in [(&ada, "ada"), (&bram, "bram")] {
+        member.ok(&["enrol", &fleet.invite(&[name, "--valid-for=5days"]).to_code()]);
+    }
+    await_clocks(&fleet, 3);
+    bram.ok(&["status"]);
+    operator.ok(&["admin", "confirm-time"]);
+    restart(&mut fleet);
+    await_clocks(&fleet, 6);
+    operator.ok(&["admin", "confirm-time"]);
+    let device = |name| operator.ok(&["admin", "person", name])[0]["devices"][0].take();
+    eventually("the expiry", || (device("ada")["expired"] == true).then_some(()));
+    let days = || days_ahead(device("bram")["valid_until_ms"].as_u64().unwrap());
+    eventually("the renewal", || (days() == 8).then_some(()));
+    bram.ok(&["create", "Quay"]);
+}
