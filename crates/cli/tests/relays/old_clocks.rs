@@ -156,3 +156,19 @@ fn after_a_long_power_cut_the_time_catches_up_once_a_device_bears_out_the_clocks
     fleet.admin(&["resume", "--keep-invitations"]);
     Member::at(&fleet, "cy").fails(&["enrol", &expired], 3, "expired");
 }
+
+/// Open bug KA24. The disk has lost nothing, and only her date is wrong.
+#[test]
+#[should_panic(expected = "she is refused")]
+fn after_a_power_cut_a_phone_whose_date_is_fast_is_served() {
+    let (mut fleet, [ana]) = relay_and_moving_devices(["ana"]);
+    ana.ok(&["enrol", &fleet.invite(&["ana"]).to_code()]);
+    ana.ok(&["create", "Quay"]);
+    back_up(&fleet);
+    copy_and_launch(&mut fleet, &[0], "backup", "data");
+    fleet.await_ready(0);
+    ana.ok(&["send", "Quay", "by the right date"]);
+    fleet.skip_to(3.0);
+    let output = ana.command(&["send", "Quay", "by a wrong one"]).output().unwrap();
+    assert!(output.status.success(), "she is refused: {output:?}");
+}

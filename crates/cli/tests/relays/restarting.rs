@@ -54,6 +54,20 @@ fn a_restart_that_lacks_a_revoked_witness_names_him_and_seats_only_those_who_wer
     assert_eq!(people(&ana, "Dock"), "ana");
 }
 
+/// Open bug BR1. Only Ben's phone had seen her removed.
+#[test]
+#[should_panic(expected = "Eve is back")]
+fn a_restart_that_is_confirmed_as_it_is_shown_brings_nobody_back() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ben, _] = dock(&fleet);
+    let lost = device(&ben);
+    ben.ok(&["remove", &ben.id("Dock"), "eve"]);
+    lose_and_restore(&mut fleet, "people");
+    fleet.admin(&["revoke", &lost]);
+    ana.ok(&["restart", "Dock", &stopped_restart(&ana, "Dock", "ben").1]);
+    assert!(!people(&ana, "Dock").contains("eve"), "Eve is back");
+}
+
 /// Bug KA20.
 #[test]
 fn where_anyone_may_remove_a_restart_need_not_wait_for_everybody() {

@@ -111,3 +111,38 @@ fn a_minority_that_drops_the_first_message_after_a_long_silence_is_accused() {
     world.run(60_000);
     assert_eq!(early_gaps(&world, 1, group), 1);
 }
+
+/// Open bug KA16. At the first visit the relay says that the silence has only begun.
+#[test]
+#[should_panic(expected = "no alarm")]
+fn so_is_one_that_has_understated_the_time_at_the_visit_before() {
+    let (mut world, group) = World::with_group(2);
+    world.attesters.captured = 4;
+    world.go_offline(1);
+    world.skip_days(20);
+    world.tamper = Box::new(|phone, mut notice| {
+        if let (1, Some(notice::Kind::Ready(ready))) = (phone, &mut notice.kind) {
+            ready.time_ms -= 20 * DAY_MS;
+        }
+        vec![notice]
+    });
+    world.go_online(1);
+    world.run(60_000);
+    world.go_offline(1);
+    let first_kept = world.view(1, group).cursor() + 1;
+    let mut gap = Some(Gap { group, first_kept });
+    world.send(0, group, "this is dropped");
+    world.settle();
+    world.tamper = Box::new(move |_, mut notice| match &mut notice.kind {
+        Some(notice::Kind::Ready(ready)) if gap.is_some() => {
+            ready.time_ms += 13 * DAY_MS;
+            vec![notice, gap.take().unwrap().into()]
+        }
+        Some(notice::Kind::Record(record)) if record.number < first_kept => Vec::new(),
+        _ => vec![notice],
+    });
+    world.go_online(1);
+    world.run(60_000);
+    assert!(world.phones[1].events(group).any(|it| matches!(it, GroupEvent::Gap { .. })));
+    assert_eq!(early_gaps(&world, 1, group), 1, "no alarm");
+}
