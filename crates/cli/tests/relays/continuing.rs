@@ -1,8 +1,9 @@
 //! What a conversation keeps when it goes on after a restore.
 
-use crate::backups::{enrol, lose_and_restore};
+use crate::backups::{enrol, lose_and_restore, people};
 use crate::fleet::Fleet;
 use crate::member::{Member, said, text};
+use crate::restarting::{has_read, invited_again};
 
 /// Bug VR4.
 #[test]
@@ -77,4 +78,29 @@ fn the_member_of_longest_standing_succeeds_an_admin_who_leaves_a_restarted_group
 #[should_panic(expected = "a newcomer succeeds")]
 fn and_one_who_is_off_boarded() {
     succeed(1, |fleet, _, _| drop(fleet.admin(&["offboard", "boss"])));
+}
+
+/// Bug UO4. Eve has a new invitation, Fay links her next phone, and Zoe was awaited.
+#[test]
+fn whoever_gets_a_phone_while_a_group_is_frozen_is_not_taken_for_a_removed_device() {
+    for has_read_further in [false, true] {
+        let mut fleet = Fleet::start(1, "");
+        let [ana, ben, eve, fay] =
+            ["ana", "ben", "eve", "fay"].map(|it| Member::enrol(&fleet, it, 0));
+        let code = fleet.invite(&["zoe"]).to_code();
+        ana.ok(&["create", "Dock", "ben", "eve", "fay", "zoe"]);
+        ben.ok(&["accept", &ana.id("Dock")]);
+        fleet.admin(&["backup", "people"]);
+        has_read_further.then(|| ben.ok(&["rotate", "Dock"]));
+        lose_and_restore(&mut fleet, "people");
+        let linked = text(&fay.ok(&["devices", "link", "--no-wait"])[0]["code"]).to_owned();
+        let codes = [("eve-2", fleet.invite(&["eve"]).to_code()), ("fay-2", linked), ("zoe", code)];
+        let phones = codes.map(|(folder, code)| enrol(&fleet, folder, &code).0);
+        for old in [eve, fay] {
+            fleet.admin(&["revoke", text(&old.ok(&["status"])[0]["device"])]);
+        }
+        ana.ok(&["restart", "Dock"]);
+        ben.ok(&["send", "Dock", "after"]);
+        assert!(phones.iter().all(|it| has_read(it, "after")));
+    }
 }

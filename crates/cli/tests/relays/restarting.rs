@@ -28,7 +28,7 @@ fn plan(member: &Member, lacking: &str, seated: &str) -> String {
 }
 
 /// Whether any message has reached this member, in any group.
-fn has_read(member: &Member, words: &str) -> bool {
+pub(crate) fn has_read(member: &Member, words: &str) -> bool {
     member.ok(&["status"]);
     let groups = member.ok(&["groups"]);
     let mut lines =
@@ -392,7 +392,7 @@ fn the_first_addition_to_a_group_that_was_restarted_alone_is_not_taken_for_the_r
 }
 
 /// Enrols a person whose account the restore has lost.
-fn invited_again(fleet: &Fleet, person: &str) -> Member {
+pub(crate) fn invited_again(fleet: &Fleet, person: &str) -> Member {
     let code = String::from_utf8(fleet.hawser(&["invite", person]).stdout).unwrap();
     enrol(fleet, &format!("{person}-2"), code.trim()).0
 }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_protocol::restart::Fact;
 use hawser_protocol::wire::last_known::Roll;
-use hawser_protocol::wire::{Policy, RestartPermit, Who};
+use hawser_protocol::wire::{Certificate, Policy, RestartPermit, Who};
 use hawser_protocol::{AccountId, DeviceId};
 
 use super::intents::Intents;
@@ -14,6 +14,7 @@ use super::pending_removals::PendingRemovals;
 use crate::base::peer::{Peer, Person};
 use crate::base::restart::{RestartPlan, Suspicion};
 use crate::context::{Context, Scope};
+use crate::group::checks::ousted::Ousted;
 use crate::trust::roster::Roster;
 
 /// For how many people a restart keeps the order of standing.
@@ -28,6 +29,7 @@ pub(crate) struct Legacy<'a> {
     pub(in crate::group) suspects: &'a [(Peer, Suspicion)],
     /// And those who had been in that one for longest.
     pub(in crate::group) elders: &'a [AccountId],
+    pub(in crate::group) ousted: Option<&'a Ousted>,
 }
 
 /// What a restarted group begins with.
@@ -138,14 +140,19 @@ impl Legacy<'_> {
         let is_carried =
             |peer: &Peer| new.roll().place(peer.account).is_some_and(|it| it.since <= 1);
         let judge = |peer: Peer| {
-            let is_out = !old.contains(peer.device) || self.removals.is_departing(peer.device);
+            let is_out = || {
+                self.removals.is_departing(peer.device)
+                    || new
+                        .member(peer.device)
+                        .is_some_and(|it| self.may_have_gone(&Certificate::of(it), epoch, cx))
+            };
             let why = if !is_carried(&peer) || peer.account == cx.identity.account() {
                 None
             } else if !old.roll().contains(peer.account) {
                 Some(Suspicion::RemovedPerson)
             } else {
                 // A later commit may have seated a new device of somebody who belongs.
-                (since(peer.device) == Some(1) && is_out).then_some(Suspicion::RemovedDevice)
+                (since(peer.device) == Some(1) && is_out()).then_some(Suspicion::RemovedDevice)
             };
             Some((peer, why?))
         };
@@ -158,6 +165,22 @@ impl Legacy<'_> {
             suspects.push((founder.clone(), Suspicion::NoAdmin));
         }
         suspects
+    }
+
+    /// Whether a device of somebody who stays may have been removed since this epoch. That it is missing
+    /// does not show it, as a restart also seats those that have enrolled since the restore.
+    fn may_have_gone(&self, certificate: &Certificate, epoch: u64, cx: &Context) -> bool {
+        let (old, device, grant) = (self.roster, certificate.device(), &certificate.grant);
+        let Some(place) = old.roll().place(grant.account) else { return true };
+        let was_seen =
+            self.ousted.is_some_and(|it| it.contains(device)) || cx.revoked.contains(&device);
+        let has_seen_all = self.ousted.is_some()
+            && place.since <= epoch
+            && old.member(cx.id).is_some_and(|it| it.since().0 <= epoch);
+        let restored_ms = Some(cx.revoked.lost_until_ms()).filter(|it| *it > 0);
+        let is_new = place.next_serial <= grant.serial
+            || restored_ms.is_some_and(|it| it <= grant.issued_ms());
+        !old.contains(device) && epoch < old.epoch() && (was_seen || !(has_seen_all || is_new))
     }
 
     /// The people of longest standing, in order, through any number of restarts.

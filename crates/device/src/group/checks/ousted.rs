@@ -44,6 +44,10 @@ impl Ousted {
         }
     }
 
+    pub(in crate::group) fn contains(&self, device: DeviceId) -> bool {
+        self.devices.contains(&device)
+    }
+
     /// Whether a device that enrolled at this time is surely none of them.
     pub(in crate::group) fn rules_out(&self, device: DeviceId, enrolled_ms: u64) -> bool {
         self.since_ms <= enrolled_ms && !self.devices.contains(&device)

@@ -567,7 +567,8 @@ impl Group {
     pub(crate) fn legacy(&self) -> Option<Legacy<'_>> {
         let (roster, suspects) = (self.roster()?, self.seats.suspects.members());
         let elders = self.seats.continuation.elders.as_deref().unwrap_or_default();
-        Some(Legacy { roster, removals: &self.removals, intents: &self.intents, suspects, elders })
+        let (removals, intents, ousted) = (&self.removals, &self.intents, self.checks.ousted());
+        Some(Legacy { roster, removals, intents, suspects, elders, ousted })
     }
 
     /// Whether the user has asked for a restart.
