@@ -104,3 +104,18 @@ fn whoever_gets_a_phone_while_a_group_is_frozen_is_not_taken_for_a_removed_devic
         assert!(phones.iter().all(|it| has_read(it, "after")));
     }
 }
+
+/// Bug UO2.
+#[test]
+fn a_restart_adds_nobody_who_has_been_given_the_handle_of_somebody_awaited() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, _] = ["ana", "ben"].map(|it| Member::enrol(&fleet, it, 0));
+    ana.ok(&["create", "Dock", "ben"]);
+    fleet.admin(&["backup", "people"]);
+    fleet.invite(&["zoe"]);
+    ana.ok(&["add", "Dock", "zoe"]);
+    lose_and_restore(&mut fleet, "people");
+    invited_again(&fleet, "zoe");
+    ana.fails(&["restart", "Dock"], 10, "restarted, but without zoe");
+    assert_eq!(people(&ana, "Dock"), "ana ben");
+}

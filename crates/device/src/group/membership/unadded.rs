@@ -60,10 +60,16 @@ impl Unadded {
     pub(in crate::group) fn bars(&self, person: &str, found: &Found, cx: &Scope) -> bool {
         let is_fit = || {
             let list = Account::verify(found.lists.first()?, &cx.device.trust).ok()?;
+            self.people.iter().find(|it| it.account == list.id())?;
+            // Somebody who had yet to enrol has had no device that could have gone.
+            if !self.by_name.contains(person) {
+                return Some(true);
+            }
             let restored_ms = Some(cx.device.revoked.lost_until_ms()).filter(|it| *it > 0)?;
-            let is_hers = self.people.iter().any(|it| it.account == list.id());
-            Some(is_hers && list.valid_devices().all(|it| it.enrolled_ms >= restored_ms))
+            Some(list.valid_devices().all(|it| it.enrolled_ms >= restored_ms))
         };
-        self.is_pending && self.by_name.contains(person) && is_fit() != Some(true)
+        self.is_pending
+            && self.people.iter().any(|it| it.person == person)
+            && is_fit() != Some(true)
     }
 }
