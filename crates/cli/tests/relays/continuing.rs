@@ -119,3 +119,42 @@ fn a_restart_adds_nobody_who_has_been_given_the_handle_of_somebody_awaited() {
     ana.fails(&["restart", "Dock"], 10, "restarted, but without zoe");
     assert_eq!(people(&ana, "Dock"), "ana ben");
 }
+
+/// Restarts a group, and confirms that if it lacks a witness.
+fn restart_anyway(admin: &Member) {
+    let output = admin.command(&["restart", "Dock"]).output().unwrap();
+    if let Some((_, rest)) = String::from_utf8_lossy(&output.stderr).split_once("--confirm ") {
+        admin.ok(&["restart", "Dock", "--confirm", rest.split('`').next().unwrap()]);
+    }
+}
+
+/// Cy, a second admin, does this after the backup. He is then away while it is twice restored and restarted.
+fn away_through_two_restarts(act: fn(&Member, &Member, &str)) -> (Fleet, [Member; 3], String) {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, cy, eve] = ["ana", "cy", "eve"].map(|it| Member::enrol(&fleet, it, 0));
+    ana.ok(&["create", "Dock", "cy", "eve"]);
+    ana.ok(&["policy", "Dock", "--promote=cy"]);
+    let first = ana.id("Dock");
+    [&cy, &eve].iter().for_each(|it| drop(it.ok(&["accept", &first])));
+    fleet.admin(&["backup", "people"]);
+    act(&cy, &eve, &first);
+    for _ in 0..2 {
+        lose_and_restore(&mut fleet, "people");
+        restart_anyway(&ana);
+    }
+    (0..2).for_each(|_| drop(cy.ok(&["status"])));
+    (fleet, [ana, cy, eve], first)
+}
+
+/// Bug UO3.
+#[test]
+fn a_group_whose_restart_was_lost_is_not_restarted_again_by_a_witness_who_was_away() {
+    let (_fleet, [ana, cy, _], first) =
+        away_through_two_restarts(|cy, _, id| drop(cy.ok(&["disappear", id, "1h"])));
+    cy.ok(&["restart", &first]);
+    cy.ok(&["send", "Dock", "secret"]);
+    let groups = ana.ok(&["groups"]);
+    assert_eq!(groups.iter().filter(|it| it["status"] == "member").count(), 1);
+    let read = ana.ok(&["read", "Dock"]);
+    assert_eq!(read.iter().find(|it| it["text"] == "secret").unwrap()["lifetime_s"], 3600);
+}

@@ -86,7 +86,8 @@ impl Restart {
         self.ask(has_roll);
     }
 
-    /// Asking for the id that was used has the relays link the two again, after the usual checks.
+    /// Asking for the id that was used has the relays link the two again. That seats nobody, so it waits
+    /// for no witness.
     pub(in crate::group) fn report_of_continued(
         &self,
         group: GroupId,
@@ -94,7 +95,16 @@ impl Restart {
     ) -> Option<LastKnown> {
         let (successor, later) = (Some(self.done.as_ref()?.0), self.later_roll.as_ref()?);
         let roll = Roll::decode(&later.roll[..]).ok().filter(|_| has_roll).map(Box::new);
-        Some(LastKnown { group, epoch: later.epoch, roll, successor, ..LastKnown::default() })
+        let (epoch, going) = (later.epoch, Vec::new());
+        Some(LastKnown {
+            group,
+            epoch,
+            roll,
+            going,
+            successor,
+            asks_first: true,
+            is_confirmed: true,
+        })
     }
 
     pub(in crate::group) fn note_answer(&mut self, answer: Option<RestartState>) {
