@@ -105,7 +105,12 @@ impl GroupId {
 
     /// The epoch from which this person has continued `old`, if this is such an id.
     pub fn continues(self, old: Self, founder: AccountId) -> Option<u64> {
-        (self.low == old.binding(founder, self.high)).then_some(u64::from(self.high as u32))
+        (self.low == old.binding(founder, self.high)).then_some(self.continued_epoch())
+    }
+
+    /// The same epoch, for an id that is taken on trust to be a successor's.
+    pub fn continued_epoch(self) -> u64 {
+        u64::from(self.high as u32)
     }
 
     fn binding(self, founder: AccountId, high: u64) -> u64 {

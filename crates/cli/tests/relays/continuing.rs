@@ -158,3 +158,22 @@ fn a_group_whose_restart_was_lost_is_not_restarted_again_by_a_witness_who_was_aw
     let read = ana.ok(&["read", "Dock"]);
     assert_eq!(read.iter().find(|it| it["text"] == "secret").unwrap()["lifetime_s"], 3600);
 }
+
+/// Bug UO1.
+#[test]
+fn a_member_who_is_away_through_two_restarts_sends_nothing_to_somebody_who_had_gone() {
+    let (_fleet, [_, cy, eve], _) =
+        away_through_two_restarts(|cy, _, id| drop(cy.ok(&["remove", id, "eve"])));
+    cy.fails(&["send", "Dock", "gate code", "--timeout=5s"], 4, "eve was no longer in this group");
+    assert!(!has_read(&eve, "gate code"));
+}
+
+/// Bug UO1.
+#[test]
+fn and_his_leave_holds() {
+    let (_fleet, [ana, cy, _], _) =
+        away_through_two_restarts(|cy, _, id| drop(cy.ok(&["leave", id])));
+    ana.ok(&["send", "Dock", "after"]);
+    assert_eq!(people(&ana, "Dock"), "ana eve");
+    assert!(!has_read(&cy, "after"));
+}

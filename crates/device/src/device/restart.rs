@@ -166,7 +166,7 @@ impl Device {
             return self.take_up_direct(id);
         }
         self.group(id)?.seated_in(self.id()).filter(|it| *it == entered)?;
-        let bound = self.pass_on_restrictions(id, entered);
+        let bound = self.pass_on_restrictions(id, entered, entry.lineage.as_deref());
         entry.lineage.as_deref().and_then(|it| self.note_lineage(id, it));
         if let Some(old) = self.predecessor_by_word(id) {
             return self.pass_on_permissions(old, id, false);
@@ -212,33 +212,53 @@ impl Device {
         Some(())
     }
 
-    /// If this group's id binds another's, whatever the user has ended or seen end there holds here, on
-    /// nobody's word. Returns that group, unless the device has left this one for its sake.
-    fn pass_on_restrictions(&mut self, id: GroupId, entered: u64) -> Option<GroupId> {
+    /// If this group continues another, whatever the user has ended or seen end there holds here. Returns
+    /// that group if the id and the tree prove it, unless the device has left this one for its sake.
+    fn pass_on_restrictions(
+        &mut self,
+        id: GroupId,
+        entered: u64,
+        lineage: Option<&Lineage>,
+    ) -> Option<GroupId> {
         let successor = self.groups.get(&id)?.legacy()?;
-        let founder = successor.founder()?;
-        let mut others = self.groups.iter().filter(|(_, it)| !it.is_found_live() && !it.is_blank());
-        let (old, group, epoch) = others
-            .find_map(|(old, group)| Some((*old, group, id.continues(*old, founder.account)?)))?;
+        let is_lost = |it: &Group| !it.is_found_live() && !it.is_blank();
+        let founder = successor.founder();
+        let proved = founder.as_ref().and_then(|founder| {
+            let mut others = self.groups.iter().filter(|(_, it)| is_lost(it));
+            others.find_map(|(old, _)| Some((*old, id.continues(*old, founder.account)?)))
+        });
+        // The founder has gone, or the device has missed a whole group.
+        let by_word = || {
+            let Lineage { predecessors, founder, .. } = lineage?;
+            id.continues(*predecessors.first()?, *founder)?;
+            let mut links = predecessors.iter().zip([&id].into_iter().chain(predecessors));
+            let is_held = |old: &GroupId| {
+                !old.is_direct() && self.groups.get(old).is_some_and(|it| is_lost(it))
+            };
+            links.find(|(old, _)| is_held(old)).map(|(old, next)| (*old, next.continued_epoch()))
+        };
+        let (old, epoch) = proved.or_else(by_word)?;
+        let group = &self.groups[&old];
         // The restart's own additions are in the first commit. A later one is meant to undo a leave.
         if entered == 1 && group.has_gone_since(epoch) {
             // Declining a request would take the user's other devices out too.
             if !group.is_hidden() {
-                let consent = Consent::Implied(Box::new(founder));
-                self.tell(id, |group, cx| group.set_consent(consent, cx));
+                let adder = founder.or_else(|| self.group(id)?.members().next())?;
+                self.tell(id, |group, cx| group.set_consent(Consent::Implied(adder.into()), cx));
             }
             self.withdraw_from(id);
             return None;
         }
         if let Some(legacy) = group.legacy() {
             let (devices, people) = legacy.leavers();
-            let suspects = legacy.suspects_in((&successor, epoch), &founder, &self.cx);
+            let founder = founder.filter(|_| proved.is_some());
+            let suspects = legacy.suspects_in((&successor, epoch), founder.as_ref(), &self.cx);
             self.tell(id, |group, cx| {
                 group.cast_out(devices, people, cx);
-                group.suspect(suspects, cx);
+                group.suspect(suspects, proved.is_some(), cx);
             });
         }
-        Some(old)
+        proved.map(|_| old)
     }
 
     fn take_relays_word(&mut self, old: GroupId, named: Named) {

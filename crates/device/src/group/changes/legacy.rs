@@ -128,11 +128,12 @@ impl Legacy<'_> {
     }
 
     /// The members of a group that continues this one from this epoch who may not belong there. Those
-    /// who came after its first commit were added on purpose.
+    /// who came after its first commit were added on purpose. With no `founder`, there may have been
+    /// groups between the two, to which anybody was added.
     pub(crate) fn suspects_in(
         &self,
         (successor, epoch): (&Legacy, u64),
-        founder: &Peer,
+        founder: Option<&Peer>,
         cx: &Context,
     ) -> Vec<(Peer, Suspicion)> {
         let (old, new) = (self.roster, successor.roster);
@@ -149,7 +150,7 @@ impl Legacy<'_> {
             let why = if !is_carried(&peer) || peer.account == cx.identity.account() {
                 None
             } else if !old.roll().contains(peer.account) {
-                Some(Suspicion::RemovedPerson)
+                (founder.is_some() || epoch < old.epoch()).then_some(Suspicion::RemovedPerson)
             } else {
                 // A later commit may have seated a new device of somebody who belongs.
                 (since(peer.device) == Some(1) && is_out()).then_some(Suspicion::RemovedDevice)
@@ -161,7 +162,10 @@ impl Legacy<'_> {
         let mut suspects = Vec::from_iter(everyone.filter_map(judge));
         // A second restart answers nothing.
         suspects.extend(self.suspects.iter().filter(|it| is_carried(&it.0)).cloned());
-        if !old.policy().may_restart(founder.account) && founder.account != cx.identity.account() {
+        if let Some(founder) = founder
+            && !old.policy().may_restart(founder.account)
+            && founder.account != cx.identity.account()
+        {
             suspects.push((founder.clone(), Suspicion::NoAdmin));
         }
         suspects

@@ -134,11 +134,16 @@ impl Group {
         Ok(self.intents.push(aim, asked, self.outbox.last_id(), cx))
     }
 
-    /// Holds messages for these members. If the user may remove those who had gone, that is asked for.
-    pub(crate) fn suspect(&mut self, suspects: Vec<(Peer, Suspicion)>, cx: &mut Scope) {
+    /// Holds messages for these members. If it is sure that they had gone, and the user may remove them, that is asked for.
+    pub(crate) fn suspect(
+        &mut self,
+        suspects: Vec<(Peer, Suspicion)>,
+        is_sure: bool,
+        cx: &mut Scope,
+    ) {
         let me = cx.device.identity.account();
         let may_remove = |it: &Roster| it.may_moderate(me) || it.policy().remove() != Who::Admins;
-        if self.roster().is_some_and(may_remove) {
+        if is_sure && self.roster().is_some_and(may_remove) {
             let with = |why| suspects.iter().filter(move |it| it.1 == why).map(|it| &it.0);
             let devices = with(Suspicion::RemovedDevice).map(|it| it.device).collect();
             let people = with(Suspicion::RemovedPerson).map(|it| it.person.clone()).collect();
