@@ -243,7 +243,7 @@ impl Device {
         if entered == 1 && group.has_gone_since(epoch) {
             // Declining a request would take the user's other devices out too.
             if !group.is_hidden() {
-                let adder = founder.or_else(|| self.group(id)?.members().next())?;
+                let adder = founder.or_else(|| self.group(id)?.members().pop())?;
                 self.tell(id, |group, cx| group.set_consent(Consent::Implied(adder.into()), cx));
             }
             self.withdraw_from(id);
