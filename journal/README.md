@@ -167,6 +167,7 @@ believe `docs/`. Many use [names that the code has since dropped](decisions/the-
 - [Devices give revocations back](decisions/devices-give-revocations-back.md)
 - [A restored phone asks its groups what has changed](decisions/a-restored-phone-asks-its-groups.md)
 - [A long addition goes in batches](decisions/long-additions-go-in-batches.md)
+- [Relays bar what a list cannot end](decisions/relays-bar-what-a-list-cannot-end.md)
 
 ### Devices
 
@@ -421,7 +422,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VP1, VP2, VP3, VP4, VP8: A restored phone is not always corrected](bugs/vp1-a-restored-phone-is-not-always-corrected.md)
 - [KA6: Old images of the relays whose clocks went back too can start a second cluster](bugs/ka6-old-images-of-the-relays-whose-clocks-went-back.md)
 - [XE6: An edge whose link is full keeps its devices, and they wait for over a minute](bugs/xe6-an-edge-whose-link-is-full-keeps-its-devices.md)
-- [XK3: A device in use can expire while the cluster's time lags](bugs/xk3-a-device-in-use-can-expire-while-the-clusters.md)
 - [RR4: A lost direct conversation can still be written to](bugs/rr4-a-lost-conversations-id-can-still-be-used-again.md)
 - [KA19: On full links, a send has waited for 51 s](bugs/ka19-on-full-links-a-send-has-waited-for-51.md)
 - [ZE3: No file can be saved across a wide area on which 128 KiB take over 2 s](bugs/ze3-no-file-can-be-saved-across-a-wide-area.md)
@@ -434,10 +434,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [YP6: A backup has no copies of files](bugs/yp6-a-backup-has-no-files.md)
 - [YF4: After a power cut, recovery codes wait for the operator](bugs/yf4-a-power-cut-stops-recovery-codes.md)
 - [YF5: A relay that is cut off keeps a revoked device's connection](bugs/yf5-a-relay-that-is-cut-off-keeps-a-revoked-device.md)
-- [YR2: A revocation whose signer the backup lacks stays lost](bugs/yr2-a-revocation-whose-signer-is-lost-stays-lost.md)
 - [WO2: A restart loses the order of succession](bugs/wo2-a-restart-loses-the-order-of-succession.md)
 - [WO1: A 0.2.0 phone's first direct message can fail after the upgrade](bugs/wo1-an-old-phones-offline-direct-message-fails.md)
-- [VR4: `disappear` and `--once` keys are lost when a handle is invited again](bugs/vr4-disappear-is-lost-for-a-handle-that-is-invited-again.md)
 - [VR8: Under `hawser start`, leaps of under three days add up](bugs/vr8-leaps-of-under-three-days-add-up-under-start.md)
 - [KA26: A relay that is starved of processor keeps its shards, and sheds its devices too slowly](bugs/ka26-a-relay-that-is-starved-of-processor-keeps-its.md)
 - [KA16: A lying relay could make a device miss messages, with a gap and no alarm](bugs/ka16-a-lying-relay-can-make-a-device-miss-messages.md)
@@ -1528,3 +1526,13 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VP7: A repeat across the upgrade called a saved photo unsent](bugs/vp7-a-repeat-across-the-upgrade-calls-a-photo-unsent.md)
 - [XP3: Reads starved the log on the slowest voter](bugs/xp3-reads-starve-the-log-on-the-slowest-voter.md)
 - [TF1: A device could spin for ever when the relays' disks filled](bugs/tf1-a-device-spun-when-disks-were-full.md)
+- [XK3: A device in use can expire while the cluster's time lags](bugs/xk3-a-device-in-use-can-expire-while-the-clusters.md)
+- [YR2: A revocation whose signer the backup lacks stays lost](bugs/yr2-a-revocation-whose-signer-is-lost-stays-lost.md)
+- [VR4: `disappear` and `--once` keys are lost when a handle is invited again](bugs/vr4-disappear-is-lost-for-a-handle-that-is-invited-again.md)
+- [TR1: What a revoked phone had linked since a restore stayed valid](bugs/tr1-a-revoked-phones-links-outlasted-a-restore.md)
+- [TR2: A device forgot recent revocations beyond 1,024](bugs/tr2-a-device-forgot-recent-revocations.md)
+- [TR3: An invitation had expired when it was made](bugs/tr3-an-invitation-had-expired-when-it-was-made.md)
+- [UO1: A member who was away through two restarts forgot who had gone](bugs/uo1-a-member-away-through-two-restarts-forgot-who-had-gone.md)
+- [UO2: A restart added a lost handle's new owner, and said that it had not](bugs/uo2-a-restart-added-a-lost-handles-new-owner.md)
+- [UO3: After one backup was restored twice, a group could be restarted again](bugs/uo3-a-group-could-be-restarted-twice.md)
+- [UO4: A restart cast out whoever had got a phone while the group was frozen](bugs/uo4-a-restart-cast-out-whoever-had-got-a-phone.md)

@@ -48,7 +48,7 @@ What a member's device carries into the new group is of two kinds. Restrictions,
 
 ## What stays unknowable
 
-- A removal or a leave after the backup that only revoked devices, devices enrolled since, or ordinary members who have yet to connect have seen. The restarter is told if a witness is among them. Such a member's device holds its own messages as it enters. That check covers those who came no later than it did, and is not made by a device that has missed a whole restart.
+- A removal or a leave after the backup that only revoked devices, devices enrolled since, or ordinary members who have yet to connect have seen. The restarter is told if a witness is among them. Such a member's device holds its own messages as it enters. That check covers those who came no later than it did.
 - Whether an admin was removed after the backup, if her altered app speaks before the admin who removed her. Members who read that removal do not take her group as the successor.
 - A valid device that was removed while its owner stayed is not added. But if it came by a later invitation than her others, the new group's roll takes it to be due a seat. The relays [no longer offer it one](../runs/trying-to-break-backups.md).
 - People who joined after the restarter's last epoch are not added, and the name is the restarter's.

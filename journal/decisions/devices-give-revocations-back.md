@@ -28,4 +28,4 @@ Time decides only where entries were lost or the list differs, so clocks that di
 - A thief who connects before any of those members is in until one does.
 - Until the upgrade is finished, a restored cluster does not know its backup's date, so each device sends all that it holds, once. That load has not been measured.
 - If the relays' clocks went back with their disks, a link can be dated before the revocation.
-- A list cannot take a revocation whose signer it has lost ([YR2](../bugs/yr2-a-revocation-whose-signer-is-lost-stays-lost.md)).
+- A list cannot take a revocation whose signer it has lost, so [the relays bar that device](relays-bar-what-a-list-cannot-end.md).

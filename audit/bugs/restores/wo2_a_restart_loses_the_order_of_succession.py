@@ -9,7 +9,7 @@ from shared.people import gather
 from xo_kit import ONE
 
 
-def story(make, label, loses):
+def story(make, label, loses, leaves=True):
     world = make(ONE).start()
     boss, *crew = world.enrol("boss", "ana", "ben", "cy", "dee")
     veterans = {f"quay-{it.name}": it for it in crew}
@@ -22,7 +22,7 @@ def story(make, label, loses):
     if loses:
         back_up(world), lose_and_restore(world), connect(*crew, boss)
         [boss.must("restart", name) for name in veterans], connect(*crew, boss)
-    [boss.must("leave", name) for name in veterans], connect(*crew, *crew)
+    [boss.must("leave", name) for name in veterans] if leaves else world.order("offboard", "boss"), connect(*crew, *crew)
     for name, veteran in veterans.items():
         admins = veteran.must("show", name)[0]["policy"]["admins"]
         expect("R141", f"{label}{veteran.name}, of longest standing, succeeds", admins == [veteran.name], admins)
@@ -32,8 +32,12 @@ def restarted(make):
     story(make, "", True)
 
 
+def off_boarded(make):
+    story(make, "off-boarded: ", True, False)
+
+
 def control(make):
     story(make, "control: ", False)
 
 
-main(restarted, control)
+main(restarted, off_boarded, control)

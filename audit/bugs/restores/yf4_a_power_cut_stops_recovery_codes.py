@@ -10,16 +10,16 @@ from kit import THREE, Phone, expect, main
 from relays import wait_until
 
 
-def cold_start(make, is_rollback):
+def cold_start(make, is_rollback, is_link=False):
     world = make(THREE).start()
-    world.enrol("ana")
-    code = world.invite("ana", "--recovery").out.strip()
+    (ana,) = world.enrol("ana")
+    code = ana.must("devices", "link", "--no-wait")[0]["code"] if is_link else world.invite("ana", "--recovery").out.strip()
     for node in world.nodes:
         node.kill()
         shutil.copytree(node.data, node.data.with_name("image"))
     if is_rollback:
         world.start().resume()
-        world.invite("ana", "--recovery")
+        world.order("cancel", code) if is_link else world.invite("ana", "--recovery")
         for node in world.nodes:
             node.kill()
             shutil.rmtree(node.data)
@@ -40,4 +40,14 @@ def rollback(make):
     expect("D190", "a recovery code that was cancelled does not", answer.code != 0, answer)
 
 
-main(power_cut, rollback)
+def links(make):
+    kept = cold_start(make, False, True)
+    expect("D190, YF4", "an unused link works after a power cut", kept.code == 0, kept)
+
+
+def link_after_a_rollback(make):
+    answer = cold_start(make, True, True)
+    expect("D190", "a link that was cancelled does not", answer.code != 0, answer)
+
+
+main(power_cut, rollback, links, link_after_a_rollback)
