@@ -32,6 +32,8 @@ def earlier_reactions(make):
     is_true = all(new[0][key] in (old[0][key], None) for key in ("account", "device"))
     expect("EH4", "its account and device are the true ones, or null", is_true, new)
     expect("EH4", "they are the true ones", new == old, new)
+    old, new = ([it["time_ms"] for it in phone.read(group) if it["kind"] == "reaction"] for phone in (ana, laptop))
+    expect("EH4", "so is its time", new == old, new)
 
 
 main(own_group, earlier_reactions)

@@ -16,6 +16,7 @@ use crate::conversation::MessageView;
 
 /// Something that the user asks for in a group.
 #[derive(Debug, Clone, PartialEq)]
+#[expect(clippy::large_enum_variant, reason = "one is made at a time, and most are messages")]
 pub enum GroupAction {
     /// A message, or an amendment such as an edit or a reaction.
     Send(Payload),
@@ -34,6 +35,7 @@ pub enum GroupAction {
 
 /// The command that carries an action out.
 #[derive(Debug, Clone, PartialEq)]
+#[expect(clippy::large_enum_variant, reason = "one is made at a time, and most are messages")]
 pub enum Plan {
     /// For [`Device::send`].
     Send(Payload),

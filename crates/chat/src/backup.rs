@@ -1,17 +1,19 @@
 //! A file of one person's [history](crate::earlier), under a passphrase, for when her phone is lost.
 //!
-//! It holds her account, and then the parcels of every conversation that the device shows. It is written
-//! and read a parcel at a time, so it can be of any size.
+//! It holds her account, and then the parcels of every conversation that the device shows, and then its
+//! copies of their files. It is written and read a piece at a time, so it can be of any size.
 
 mod file;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
+use hawser_device::internal::encode;
 use hawser_device::{CommandError, Device};
 use hawser_protocol::{AccountId, GroupId};
 use zeroize::Zeroizing;
 
+use crate::conversation::Item;
 use crate::earlier::{
     Imported, Obstacle, Omission, Outstanding, Packing, Parcel, Store, queued_deletions,
 };
@@ -27,6 +29,9 @@ pub const PASSPHRASE_CHARS: usize = 12;
 pub const MAGIC: &[u8] = b"hawser history\n";
 /// How many added messages are looked for at once, to see whether the storage limit has taken them.
 const RECOUNT: usize = 256;
+
+/// What a copy of a file begins with, and no parcel does.
+const COPY: u8 = 0x80;
 
 /// Random bytes, which must be new for each file.
 pub type Salt = [u8; 32];
@@ -74,6 +79,9 @@ pub struct Backup {
     writer: Writer,
     /// What is left, in the order of the groups' turns.
     groups: VecDeque<(GroupId, Outstanding)>,
+    /// The position and the record of each message with a file. Those come last, so that a restore
+    /// under a storage limit has room for the messages first.
+    files: VecDeque<(GroupId, Position, u64)>,
     messages: usize,
 }
 
@@ -94,7 +102,19 @@ impl Backup {
         writer.write(device.account().to_bytes().into());
         let groups = siblings.intake().groups(device).into_iter();
         let groups = groups.map(|id| (id, Outstanding::before(Position::MAX))).collect();
-        Ok(Self { writer, groups, messages: 0 })
+        Ok(Self { writer, groups, files: VecDeque::new(), messages: 0 })
+    }
+
+    /// The position of a message whose file it would take before the next step.
+    pub fn poll_copy(&self) -> Option<Position> {
+        self.files.front().filter(|_| self.groups.is_empty()).map(|it| it.1)
+    }
+
+    /// Takes that file, if the device has a copy of all of it.
+    pub fn handle_copy(&mut self, file: &[u8]) {
+        if let Some(&(group, _, record)) = self.files.front() {
+            self.writer.write([&encode(&(COPY, group, record))[..], file].concat());
+        }
     }
 
     /// Writes a parcel. Once the file is complete, it returns how many messages that holds, and must
@@ -106,6 +126,9 @@ impl Backup {
         store: &mut S,
     ) -> Result<Option<usize>, S::Error> {
         let Some(&(group, ref outstanding)) = self.groups.front() else {
+            if self.files.pop_front().is_some() {
+                return Ok(None);
+            }
             self.writer.write(Vec::new());
             return Ok(Some(self.messages));
         };
@@ -116,11 +139,17 @@ impl Backup {
         parcel.is_muted = is_muted;
         if !parcel.is_empty() || is_muted {
             parcel.title = Some(siblings.intake().title(device, group));
+            parcel.questions = siblings.open_questions(group);
+            self.files
+                .extend(parcel.files.iter().map(|&(position, record)| (group, position, record)));
             self.messages += parcel.count();
             self.writer.write(parcel.to_bytes());
         }
         self.groups.pop_front();
-        self.groups.extend(rest.has_more_than(&packing.undecided).then_some((group, rest)));
+        if rest.has_more_than(&packing.undecided) {
+            let turn = if parcel.ends_turn() { self.groups.len() } else { 0 };
+            self.groups.insert(turn, (group, rest));
+        }
         Ok(None)
     }
 
@@ -144,6 +173,15 @@ pub struct Restore {
     added: BTreeMap<GroupId, BTreeSet<u64>>,
     /// The record of each group's log from which the file knows nothing.
     ends: BTreeMap<GroupId, u64>,
+    /// And earlier ones, for messages that its maker had from another backup.
+    questions: BTreeSet<(GroupId, u64)>,
+    copy: Option<(Position, Vec<u8>)>,
+}
+
+enum Piece {
+    Parcel(Box<Parcel>),
+    /// The file of the message in this record.
+    Copy(GroupId, u64, Vec<u8>),
 }
 
 enum Stage {
@@ -153,7 +191,7 @@ enum Stage {
     ReadingAccount(Reader, Vec<Zeroizing<String>>),
     /// With a reader that is still at the first parcel.
     Checking(Reader, Reader),
-    Taking(Reader, Option<Box<Parcel>>),
+    Taking(Reader, Option<Piece>),
 }
 
 impl Restore {
@@ -220,12 +258,12 @@ impl Restore {
                 self.stage = Stage::Checking(reader.clone(), reader.clone());
             }
             Stage::Checking(reader, first) => {
-                if read_parcel(reader, bytes)?.is_none() {
+                if read_piece(reader, bytes)?.is_none() {
                     self.stage = Stage::Taking(first.clone(), None);
                 }
             }
-            Stage::Taking(reader, parcel) => {
-                *parcel = read_parcel(reader, bytes).map_err(|_| BackupError::Changed)?;
+            Stage::Taking(reader, piece) => {
+                *piece = read_piece(reader, bytes).map_err(|_| BackupError::Changed)?;
             }
         }
         Ok(())
@@ -250,15 +288,29 @@ impl Restore {
         self.recount(device, siblings, store)?;
         let Stage::Taking(_, held @ Some(_)) = &mut self.stage else {
             let ends = std::mem::take(&mut self.ends).into_iter().filter(|it| it.1 > 0);
-            ends.for_each(|(group, end)| siblings.ask_for_corrections(group, end));
+            let questions = ends.chain(std::mem::take(&mut self.questions));
+            questions.for_each(|(group, end)| siblings.ask_for_corrections(group, end));
             return Ok(Some(self.imported.clone()));
         };
         let is_limited = store.storage()?.limit_bytes.is_some();
-        let parcel = held.as_ref().expect("it has just been matched");
+        let parcel = match held.as_mut().expect("it has just been matched") {
+            Piece::Parcel(parcel) => parcel,
+            Piece::Copy(group, record, bytes) => {
+                let has_it = |it: &Item| {
+                    it.said().and_then(|it| it.file.as_ref()).is_some_and(|it| it.describes(bytes))
+                };
+                let item = store.messages(*group, &[*record])?.pop().flatten().filter(has_it);
+                self.copy = item.map(|it| (it.position, std::mem::take(bytes)));
+                *held = None;
+                return Ok(None);
+            }
+        };
         let (group, outcome) = (parcel.group, siblings.import(device, store, parcel, now_ms)?);
         let end = self.ends.entry(group).or_default();
         *end = parcel.end().max(*end);
-        let given = held.take().and_then(|it| it.title).unwrap_or_default().name;
+        self.questions.extend(parcel.questions.iter().map(|it| (group, *it)));
+        let given = parcel.title.take().unwrap_or_default().name;
+        *held = None;
         self.imported.added += outcome.added.len();
         if is_limited {
             self.added.entry(group).or_default().extend(outcome.added);
@@ -271,9 +323,25 @@ impl Restore {
         Ok(None)
     }
 
+    /// The file that the last step has brought, to keep as the copy for the message at this position.
+    pub fn take_copy(&mut self) -> Option<(Position, Vec<u8>)> {
+        self.copy.take()
+    }
+
     fn with(account: AccountId, file_bytes: u64, passphrase: Option<Zeroizing<String>>) -> Self {
-        let (stage, (imported, added, ends)) = (Stage::Opening(passphrase), Default::default());
-        Self { account, file_bytes, stage, has_asked: false, imported, added, ends }
+        let (stage, (imported, added, ends, questions, copy)) =
+            (Stage::Opening(passphrase), Default::default());
+        Self {
+            account,
+            file_bytes,
+            stage,
+            has_asked: false,
+            imported,
+            added,
+            ends,
+            questions,
+            copy,
+        }
     }
 
     /// Counts as left out what the storage limit has taken again. It takes each group's oldest first.
@@ -304,9 +372,13 @@ impl Restore {
 }
 
 /// `None` at the file's end.
-fn read_parcel(reader: &mut Reader, bytes: &[u8]) -> Result<Option<Box<Parcel>>, BackupError> {
-    let parse = |chunk: Vec<u8>| Parcel::from_bytes(&chunk).ok_or(BackupError::Damaged);
-    Ok(reader.handle_read(bytes)?.map(parse).transpose()?.map(Box::new))
+fn read_piece(reader: &mut Reader, bytes: &[u8]) -> Result<Option<Piece>, BackupError> {
+    let Some(chunk) = reader.handle_read(bytes)? else { return Ok(None) };
+    let piece = match postcard::take_from_bytes(&chunk) {
+        Ok(((COPY, group, record), file)) => Piece::Copy(group, record, file.into()),
+        _ => Piece::Parcel(Parcel::from_bytes(&chunk).ok_or(BackupError::Damaged)?.into()),
+    };
+    Ok(Some(piece))
 }
 
 #[cfg(test)]

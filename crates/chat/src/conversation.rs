@@ -100,6 +100,11 @@ impl Conversation {
             Kind::Message(message) | Kind::Reapplied(message) => {
                 Body::MessageView(self.hear(source, message)?)
             }
+            Kind::Outdated { message, edited_in } => {
+                let mut said = self.hear(source, message)?;
+                said.outdate(edited_in);
+                Body::MessageView(said)
+            }
             Kind::Declined { kept } => {
                 self.erase_request(kept);
                 return None;
@@ -150,6 +155,11 @@ impl Conversation {
         if let Some(said) = self.said_at(position).filter(|it| it.text().is_some()) {
             said.words = Words::Unreadable;
         }
+    }
+
+    /// For a store of items: the message at a position is now [outdated](Kind::Outdated).
+    pub(crate) fn outdate(&mut self, position: Position, edited_in: u64) {
+        self.said_at(position).into_iter().for_each(|it| it.outdate(edited_in));
     }
 
     /// For a driver that keeps no timers: each message up to a position was shown at its entry's time.
@@ -321,11 +331,12 @@ impl Conversation {
     fn delete(&mut self, record: u64, by: &Peer, deletion: Payload) {
         let Some(said) = self.text_in(record) else { return };
         let (first, edits) = (said.sources[0], said.sources.split_off(1));
+        said.keep_proof(deletion.proof.clone());
         let left = Message {
             sender: said.sender.clone(),
             record: said.record,
             epoch: said.epoch,
-            payload: deletion.bare().to_bytes(),
+            payload: Payload { proof: said.proof(), ..deletion.bare() }.to_bytes(),
         };
         let timer = said.timer();
         *said = MessageView::unreadable(first, &left);
@@ -386,7 +397,7 @@ impl Conversation {
     fn text_in(&mut self, record: u64) -> Option<&mut MessageView> {
         let index = self.index_of(record)?;
         match &mut self.items[index].body {
-            Body::MessageView(said) if said.text().is_some() => Some(said),
+            Body::MessageView(said) if said.is_amendable() => Some(said),
             _ => None,
         }
     }
@@ -478,6 +489,8 @@ pub(crate) fn is_bookkeeping(kind: &Kind) -> bool {
                 && policy.is_none()
                 && **roll == RollChange::default()
         }
-        kind => matches!(kind, Kind::Done { .. } | Kind::Disappeared { .. }),
+        kind => {
+            matches!(kind, Kind::Done { .. } | Kind::Disappeared { .. } | Kind::Corrected { .. })
+        }
     }
 }

@@ -29,13 +29,14 @@ use hawser_device::{CommandError, Device};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::Reason;
 
-pub(crate) use corrections::{Correction, correct, corrections};
+pub(crate) use corrections::{Authority, Correction, Knowledge, correct, corrections};
 pub(crate) use intake::{Intake, Origin, Outcome};
 pub use ledger::{Ledger, Page, PageId};
 pub use omission::{Imported, Obstacle, Omission};
 pub(crate) use outstanding::{Outstanding, Packing};
 pub(crate) use parcel::{Parcel, queued_deletions};
 pub use parcel::{Request, Title};
+pub use plan::restated;
 pub(crate) use released::ReleasedIntake;
 pub use store::{FLOOR, Insertion, Store, position_of};
 

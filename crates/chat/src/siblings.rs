@@ -14,7 +14,7 @@ mod released;
 mod spans;
 mod unread;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_device::internal::{decode, encode};
 use hawser_device::{Device, Event, GroupEvent, GroupView, LoadError, Received, Via};
@@ -117,9 +117,16 @@ impl Siblings {
     /// From what was saved, if anything was.
     pub fn load(saved: Option<&[u8]>) -> Result<Self, LoadError> {
         match saved {
-            None => Ok(Self { intake: Intake::after_upgrade(), ..Self::default() }),
+            None => Ok(Self {
+                intake: Intake::after_upgrade(),
+                rechecks: Rechecks::after_upgrade(),
+                ..Self::default()
+            }),
             Some([VERSION, rest @ ..]) => decode(rest),
-            Some([1, rest @ ..]) => decode::<released::SiblingsV1>(rest).map(Self::from),
+            Some([1, rest @ ..]) => {
+                let released = Self::from(decode::<released::SiblingsV1>(rest)?);
+                Ok(Self { rechecks: Rechecks::after_upgrade(), ..released })
+            }
             Some([version, ..]) => Err(LoadError::Format((*version).into())),
             Some([]) => Err(LoadError::Damaged),
         }
@@ -246,7 +253,7 @@ impl Siblings {
             let Event::Group(group, event) = event else { continue };
             match event {
                 &GroupEvent::Aside { author, is_by_admin, ref bytes } => {
-                    if !self.rechecks.hear(*group, (author, is_by_admin), bytes) {
+                    if !self.rechecks.hear(device, *group, (author, is_by_admin), bytes, now_ms) {
                         continue;
                     }
                 }
@@ -390,6 +397,11 @@ impl Siblings {
         self.wake();
     }
 
+    /// The records about which the group may yet answer.
+    pub(crate) fn open_questions(&self, group: GroupId) -> BTreeSet<u64> {
+        self.rechecks.open_questions(group)
+    }
+
     pub(crate) fn intake(&self) -> &Intake {
         &self.intake
     }
@@ -435,7 +447,7 @@ impl Siblings {
         store: &mut S,
         turn: &mut Turn,
     ) -> Result<(), S::Error> {
-        self.rechecks.advance(device, store, &mut self.orders, turn)?;
+        self.rechecks.advance(device, store, (&self.inbox, &mut self.orders), turn)?;
         // What a parcel may change depends on them. A device that is alone is spared the pass.
         let may_get_parcels = device.own_channels().next().is_some();
         if may_get_parcels && self.find_stored_gaps(device, store, turn.now_ms)? {
@@ -456,7 +468,9 @@ impl Siblings {
         let (from, me) = (received.sender, device.id());
         match Note::parse(&received.payload) {
             _ if received.author.account != device.account() => {}
-            Some(Note::Parcel { to, group, file }) if to == me => {
+            Some(Note::Parcel { to, group, file } | Note::Details { to, group, file })
+                if to == me =>
+            {
                 let is_listed = self.inbox.push((channel, received), group, file, now_ms);
                 if !is_listed {
                     self.losses += 1;

@@ -183,9 +183,30 @@ pub enum Kind {
         /// The first epoch that it did not enter. It may have had its seat for longer.
         unentered: u64,
     },
+    /// An earlier message that has been edited, to words that the device lacks. It is shown as a
+    /// [gap](Message::outdated_reason) until those, or later ones, come.
+    Outdated {
+        /// The message, with no words.
+        message: Message,
+        /// Any edit in this record or a later one will do.
+        edited_in: u64,
+    },
+    /// Another device or a backup has told of a change to a message that was here, so it is to be read again.
+    Corrected {
+        /// The message's.
+        record: u64,
+    },
 }
 
 impl Kind {
+    /// The message, if it is one, whether or not the device has its words.
+    pub fn message(&self) -> Option<&Message> {
+        match self {
+            Self::Message(message) | Self::Outdated { message, .. } => Some(message),
+            _ => None,
+        }
+    }
+
     /// If it ends a seat, the epoch by which a [`Kind::Declined`] refers to it.
     pub fn seat_end(&self) -> Option<u64> {
         match *self {
@@ -231,8 +252,7 @@ impl Entry {
 
     /// The file that it carries, if it is a message with one.
     pub fn file(&self) -> Option<Attachment> {
-        let Kind::Message(message) = &self.kind else { return None };
-        Payload::parse(&message.payload)?.as_file().cloned()
+        Payload::parse(&self.kind.message()?.payload)?.as_file().cloned()
     }
 
     /// Whether it holds a message that is to disappear, sent or not.
@@ -270,6 +290,13 @@ impl Entry {
 }
 
 impl Message {
+    /// Why an [outdated](Kind::Outdated) one from this sender is not shown, for people.
+    pub fn outdated_reason(Peer { person, .. }: &Peer) -> String {
+        format!(
+            "one from {person} was edited after your backup, and this device lacks its new words"
+        )
+    }
+
     /// Its words, if it is text.
     pub fn text(&self) -> Option<String> {
         Payload::parse(&self.payload)?.as_text().map(String::from)

@@ -9,12 +9,12 @@ use std::time::{Duration, UNIX_EPOCH};
 use hawser_device::Device;
 use hawser_protocol::GroupId;
 
-use crate::conversation::Item;
+use crate::conversation::{Item, Words};
 use crate::earlier::{Store, position_of, queued_deletions};
 pub use crate::plain_text::line;
 use crate::preferences::Line;
 use crate::siblings::Siblings;
-use crate::timeline::{Kind, LATEST_MS, Position};
+use crate::timeline::{Kind, LATEST_MS, Message, Position};
 
 /// What each further line of a message begins with.
 const CONTINUATION: &str = "\n    | ";
@@ -70,8 +70,11 @@ impl Transcript {
             it.said().and_then(|it| it.record).is_some_and(|it| self.doomed.contains(&it))
         };
         let kept = items.iter().filter(|it| !is_doomed(it));
-        self.lines.extend(kept.filter_map(|it| Some((it.position, message(it, self.zone)?))));
-        (self.before, self.messages) = (first, self.lines.len());
+        for item in kept {
+            let line = message(item, self.zone).inspect(|_| self.messages += 1);
+            self.lines.extend(line.or_else(|| outdated(item)).map(|it| (item.position, it)));
+        }
+        self.before = first;
         Ok(false)
     }
 
@@ -92,6 +95,12 @@ fn gap(notice: &Line) -> Option<String> {
         _ => return None,
     };
     Some(format!("# {}\n", line(&what)))
+}
+
+fn outdated(item: &Item) -> Option<String> {
+    let said = item.said().filter(|it| it.words == Words::Outdated)?;
+    let reason = Message::outdated_reason(&said.sender);
+    gap(&Line::Notice(Kind::Gap { from: said.record?, reason }))
 }
 
 /// As RFC 3339 has it.

@@ -14,7 +14,7 @@ use hawser_protocol::wire::Attachment;
 use serde::Serialize;
 
 use crate::conversation::{Body, Item, MessageView, Words};
-use crate::timeline::Position;
+use crate::timeline::{Message, Position};
 pub use notice::{Addition, AdminsOnly, Again, Change, Notice, People, Removal, Rules, Unsent};
 
 /// How many people of a list a row names.
@@ -132,6 +132,9 @@ impl Row {
     /// An item as the user with the handle `me` sees it. `quoted` is the message that it answers.
     pub fn of(group: GroupId, item: &Item, quoted: Option<&Item>, me: &str) -> Self {
         let body = match &item.body {
+            Body::MessageView(said) if said.words == Words::Outdated => {
+                RowBody::Notice(Notice::Gap { reason: Message::outdated_reason(&said.sender) })
+            }
             Body::MessageView(said) => RowBody::Message(MessageRow::of(said, quoted, me)),
             Body::Notice(kind) => RowBody::Notice(
                 Notice::of(kind, NAMES).expect("a conversation keeps no bookkeeping"),

@@ -175,6 +175,7 @@ impl EventKind {
                 Self::Renamed { author: by, name: name.into(), topic: topic.into() }
             }
             Kind::Removed { .. } | Kind::Forgotten { .. } => Self::Removed,
+            Kind::Corrected { record } => Self::Amended { record },
             Kind::Declined { .. } => Self::Declined,
             Kind::Unconfirmed { .. } => Self::Unconfirmed,
             Kind::Done { .. } | Kind::Disappeared { .. } => Self::Done,
@@ -188,6 +189,9 @@ impl EventKind {
             Kind::Overtaken { count } => Self::Overtaken { count: count as u64 },
             Kind::Undecryptable { sender, .. } => Self::Undecryptable { sender },
             Kind::Gap { reason, .. } => Self::Gap { reason },
+            Kind::Outdated { message, .. } => Self::Gap {
+                reason: hawser_client::timeline::Message::outdated_reason(&message.sender),
+            },
             Kind::Delayed { reason, .. } => Self::Delayed { reason },
             Kind::Alarm { reason, .. } => Self::Alarm { reason },
         }

@@ -74,6 +74,11 @@ impl Attachment {
         })
     }
 
+    /// The plaintext of each of a file's parts.
+    pub fn plain_parts(file: &[u8]) -> impl Iterator<Item = &[u8]> {
+        file.chunks(PLAIN_BYTES)
+    }
+
     /// The plaintext of the part with this index.
     pub fn open(&self, index: usize, mut part: Vec<u8>) -> Result<Vec<u8>, BadPart> {
         let (digest, length) = self.parts().nth(index).ok_or(BadPart::Unsound)?;
@@ -120,7 +125,7 @@ pub fn digest_number(digest: &[u8]) -> u64 {
 
 fn sealed_parts(key: [u8; KEY_BYTES], file: &[u8]) -> impl Iterator<Item = Bytes> {
     let cipher = Aes128Gcm::new((&key).into());
-    file.chunks(PLAIN_BYTES).enumerate().map(move |(index, plain)| {
+    Attachment::plain_parts(file).enumerate().map(move |(index, plain)| {
         let mut part = Vec::with_capacity(plain.len() + TAG_BYTES);
         part.extend_from_slice(plain);
         let sealed = cipher.encrypt_in_place((&nonce(index)).into(), LABEL, &mut part);

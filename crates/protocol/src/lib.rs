@@ -17,6 +17,7 @@ mod attestation;
 mod authority;
 mod block_list;
 mod certificate;
+mod change_proof;
 pub mod chunks;
 mod clerk;
 mod commit;

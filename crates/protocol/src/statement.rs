@@ -126,6 +126,10 @@ impl Statement {
         removal.targets.iter().fold(head, |statement, target| statement.fixed(&target.to_bytes()))
     }
 
+    pub(crate) fn change(label: &'static str, group: GroupId, record: u64, cursor: u64) -> Self {
+        Self::new(label).fixed(&group.to_bytes()).number(record).number(cursor)
+    }
+
     pub(crate) fn block(owner: AccountId, block: &Block) -> Self {
         Self::new("hawser block")
             .fixed(&owner.to_bytes())

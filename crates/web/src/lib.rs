@@ -152,6 +152,16 @@ impl Core {
         Ok(self.0.handle_backup_read(bytes)?)
     }
 
+    /// The position of the copy of a file that the next step of a backup would take.
+    pub fn poll_backup_copy(&self) -> Option<f64> {
+        self.0.poll_backup_copy().map(|it| it as f64)
+    }
+
+    /// Takes that copy, if there is one.
+    pub fn handle_backup_copy(&mut self, file: &[u8]) -> Result<(), JsError> {
+        Ok(self.0.handle_backup_copy(file)?)
+    }
+
     /// What has been made of a backup or an export since this was last called.
     pub fn take_made(&mut self) -> Result<Vec<u8>, JsError> {
         Ok(self.0.take_made()?)

@@ -92,7 +92,7 @@ export function Backups({ me }: { me: Overview }) {
           <p>
             Keep the file somewhere other than this phone. Nobody can open it without the
             passphrase, so write that down. It leaves out disappearing messages, and photos and
-            files themselves.
+            files that this device has not fetched.
           </p>
           <Passphrase name="passphrase" label="Passphrase, of 12 characters or more" isNew />
           <Passphrase name="again" label="The same again" isNew />

@@ -252,6 +252,7 @@ export class Driver {
         return [done];
       }
       if (name === "step") await this.readBackup(core);
+      if (name === "step") await this.supplyCopy(core);
       if (name === "takeMade") return [{ ...done, value: core.take_made() }];
       const ask = () => core.call(JSON.stringify({ [name]: args }), now());
       // A search may read all of history, so everything else gets turns meanwhile.
@@ -276,6 +277,12 @@ export class Driver {
     if (!range) return;
     const part = this.backup.slice(range[0], range[1]);
     core.handle_backup_read(new Uint8Array(await part.arrayBuffer()));
+  }
+
+  private async supplyCopy(core: Core) {
+    const position = core.poll_backup_copy();
+    const file = position === undefined ? null : await this.store.file(position);
+    if (file) core.handle_backup_copy(file);
   }
 
   /** Asks again as the segments that are missing are supplied, at most so often. */

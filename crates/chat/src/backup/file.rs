@@ -20,7 +20,7 @@ const PASSES: u32 = 3;
 const LANES: u32 = 4;
 const LENGTH_BYTES: usize = 4;
 const TAG_BYTES: usize = 16;
-/// Far more than any parcel, so that a damaged length costs little memory.
+/// More than any parcel or file, so that a damaged length costs little memory.
 const CHUNK_BYTES: u64 = 32 << 20;
 
 pub(super) struct Writer {

@@ -13,7 +13,7 @@ impl MessageView {
     /// Has it read as this person's payload says, without asking whether that counts.
     #[doc(hidden)]
     pub fn apply(&mut self, person: &str, payload: Payload) {
-        let Payload { kind: Some(kind), not_mentioned, .. } = payload else { return };
+        let Payload { kind: Some(kind), not_mentioned, proof, .. } = payload else { return };
         match kind {
             Kind::Text(text) => {
                 (self.words, self.not_mentioned) = (Words::Text(text.body), not_mentioned);
@@ -24,11 +24,13 @@ impl MessageView {
             Kind::Reaction(it) => _ = self.reactions.insert(person.into(), it.emoji),
             Kind::Edit(edit) => {
                 (self.words, self.not_mentioned) = (Words::Text(edit.body), not_mentioned);
+                self.keep_proof(proof);
             }
             Kind::Deletion(it) => {
                 (self.words, self.file, self.reply_to) = (Words::left_by(it), None, None);
                 self.reactions.clear();
                 self.extras.clear();
+                self.keep_proof(proof);
             }
         }
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use hawser_device::Peer;
 use hawser_protocol::AccountId;
 use hawser_protocol::text::{mentions, search_key};
-use hawser_protocol::wire::{Attachment, Deletion};
+use hawser_protocol::wire::{Attachment, Deletion, Payload};
 use serde::{Deserialize, Serialize};
 
 use super::{DISAPPEARING, Timer};
@@ -14,6 +14,8 @@ use crate::timeline::{Message, Operation, Position};
 
 const EXCERPT_CHARS: usize = 140;
 const ABRIDGED_CHARS: usize = 400;
+/// A key of [`MessageView::extras`].
+const PROOF: &str = "proof";
 
 /// A message with all that has since been done to it.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -65,6 +67,8 @@ pub enum Words {
     Unreadable,
     /// An admin has deleted it.
     DeletedByAdmin,
+    /// It is [outdated](crate::timeline::Kind::Outdated).
+    Outdated,
 }
 
 impl Words {
@@ -142,7 +146,31 @@ impl MessageView {
     pub fn text(&self) -> Option<&str> {
         match &self.words {
             Words::Text(text) => Some(text),
-            Words::Deleted | Words::DeletedByAdmin | Words::Unreadable => None,
+            Words::Deleted | Words::DeletedByAdmin | Words::Unreadable | Words::Outdated => None,
+        }
+    }
+
+    /// Whether an edit, a deletion or a reaction can change it.
+    pub(crate) fn is_amendable(&self) -> bool {
+        matches!(self.words, Words::Text(_) | Words::Outdated)
+    }
+
+    /// Drops its words, which an edit in this record or a later one has replaced.
+    pub(super) fn outdate(&mut self, edited_in: u64) {
+        (self.words, self.edited_in) = (Words::Outdated, edited_in);
+        self.not_mentioned.clear();
+        self.keep_proof(Bytes::new());
+    }
+
+    /// The [proof](Payload::prove) of its last edit or of its deletion. It is empty if there was none.
+    pub(crate) fn proof(&self) -> Bytes {
+        self.extras.get(PROOF).cloned().unwrap_or_default()
+    }
+
+    pub(super) fn keep_proof(&mut self, proof: Bytes) {
+        self.extras.remove(PROOF);
+        if (1..=Payload::PROOF_BYTES).contains(&proof.len()) {
+            self.extras.insert(PROOF.into(), Bytes::copy_from_slice(&proof));
         }
     }
 
@@ -192,7 +220,7 @@ impl MessageView {
 
     /// Whether its sender has changed it.
     pub fn is_edited(&self) -> bool {
-        self.sources.len() > 1
+        self.sources.len() > 1 || self.words == Words::Outdated
     }
 
     /// The record of its last edit, or 0.

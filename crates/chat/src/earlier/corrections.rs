@@ -1,32 +1,38 @@
-//! What has become of messages since a backup was made, by the word of their authors and the admins.
+//! What has become of messages since a backup was made, by the word of the group's members.
 //!
 //! A correction has no words, and only hides. It counts from somebody who could delete the message now,
-//! and only for a message that the device has not read itself.
+//! or with the [proof](Payload::prove) that the user made that change herself. It counts only for a
+//! message that the device has not read itself.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use hawser_protocol::{AccountId, GroupId};
+use bytes::Bytes;
+use hawser_device::internal::encode;
+use hawser_protocol::wire::Payload;
+use hawser_protocol::{Account, AccountId, GroupId};
 use serde::{Deserialize, Serialize};
 
 use super::intake::Outcome;
-use super::ledger::{Deletion, Edit, Page};
+use super::ledger::{Deletion, Page};
 use super::plan::{Plan, is_own};
 use super::store::{Insertion, Store};
-use crate::conversation::{Item, Words};
-use crate::timeline::{Entry, Kind};
+use crate::conversation::{Item, MessageView, Words};
 
-/// The most that are given at once, at up to 11 bytes each.
+/// The most that are given at once, and the most that they take.
 const CORRECTIONS: usize = 512;
+const BYTES: usize = 8000;
 /// How many of the ledger's pages are read for that, and about how many messages.
 const PAGES: usize = 64;
 const MESSAGES: usize = 4096;
 
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Correction {
     /// The message's.
     record: u64,
     fate: Fate,
+    /// It is empty if the correction's sender needs none.
+    proof: Bytes,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -37,93 +43,178 @@ enum Fate {
     Edited(u64),
 }
 
+/// Whose messages a member's word counts for.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Authority {
+    Author(AccountId),
+    Admin,
+}
+
+/// Which changes a device is to tell of.
+pub(crate) struct Knowledge {
+    pub(crate) me: AccountId,
+    pub(crate) is_admin: bool,
+    /// It also proves to these people those that they have made.
+    pub(crate) askers: BTreeSet<AccountId>,
+}
+
+impl Knowledge {
+    fn authority(&self) -> Authority {
+        if self.is_admin { Authority::Admin } else { Authority::Author(self.me) }
+    }
+
+    /// The records of a page, up to `end`, of which it may have news.
+    fn candidates(
+        &self,
+        page: &Page,
+        end: u64,
+        is_news: impl Fn(u64, u64) -> bool,
+    ) -> BTreeSet<u64> {
+        let is_meant = |by| self.authority().covers(by) || self.askers.contains(&by);
+        let deleted = page.deleted_in().filter(|&(record, by, at)| {
+            (is_meant(by) || page.deletions().contains(&Deletion { record, by: None }))
+                && is_news(record, at)
+        });
+        let edited = page.edited_in().filter(|&(of, by, at)| is_meant(by) && is_news(of, at));
+        let edited = edited.map(|it| it.0).min().unwrap_or(end)..end;
+        let gone = page.edits_by(self.me).filter(|&(of, at)| is_news(of, at));
+        deleted.map(|it| it.0).chain(edited).chain(gone.map(|it| it.0)).collect()
+    }
+
+    /// Its correction to the message in a record, and the record of that change.
+    fn tell(
+        &self,
+        page: &Page,
+        record: u64,
+        said: Option<&MessageView>,
+    ) -> Option<(Correction, u64)> {
+        let deletion = |by| {
+            let deleted_in = page.date_of(Deletion { record, by })?;
+            Some((if by.is_some() { Fate::Deleted } else { Fate::DeletedByAdmin }, deleted_in))
+        };
+        let edit = |edited_in| (Fate::Edited(edited_in), edited_in);
+        let Some(said) = said else {
+            // Without the message, nothing shows that another member had the right to change it.
+            let by = Deletion::among(page.deletions(), record, self.me).map(|it| it.by);
+            let deleted = by.filter(|it| it.is_some() || self.is_admin).and_then(deletion);
+            let (fate, at) =
+                deleted.or_else(|| Some(edit(page.last_edit(record, self.me)?.record)))?;
+            return Some((Correction { record, fate, proof: Bytes::new() }, at));
+        };
+        let author = said.sender.account;
+        let (fate, at) = match said.words {
+            _ if said.expires_ms.is_some() => return None,
+            Words::Deleted => deletion(Some(author))?,
+            Words::DeletedByAdmin => deletion(None)?,
+            _ => edit(said.edited_in()),
+        };
+        let is_askers = match fate {
+            Fate::DeletedByAdmin => self
+                .askers
+                .iter()
+                .any(|it| page.date_of(Deletion { record, by: Some(*it) }).is_some()),
+            _ => self.askers.contains(&author),
+        };
+        let proof = if is_askers && !self.is_admin { said.proof() } else { Bytes::new() };
+        let counts = self.authority().covers(author) || !proof.is_empty();
+        counts.then_some((Correction { record, fate, proof }, at))
+    }
+}
+
+impl Authority {
+    fn covers(self, author: AccountId) -> bool {
+        self == Self::Admin || self == Self::Author(author)
+    }
+}
+
+impl Correction {
+    /// What its proof shows that a device of this account has done.
+    fn proved(&self, group: GroupId, account: &Account) -> Option<Fate> {
+        let payload = match self.fate {
+            Fate::Deleted => Payload::deletion(self.record),
+            Fate::DeletedByAdmin => Payload::admin_deletion(self.record),
+            Fate::Edited(_) => Payload::edit(self.record, ""),
+        };
+        let from = Payload { proof: self.proof.clone(), ..payload }.proved_from(account, group)?;
+        Some(if let Fate::Edited(_) = self.fate { Fate::Edited(from) } else { self.fate })
+    }
+}
+
 /// The first corrections to the messages in some records, and the record from which more may follow.
 ///
-/// They are of one author's messages, or of anybody's. `is_news` is given a message's record, and that of
-/// its last change.
+/// `is_news` is given a message's record, and that of its last change.
 pub(crate) fn corrections<S: Store>(
     store: &mut S,
-    (group, author): (GroupId, Option<AccountId>),
+    (group, knowledge): (GroupId, &Knowledge),
     mut records: Range<u64>,
     is_news: impl Fn(u64, u64) -> bool,
 ) -> Result<(Vec<Correction>, u64), S::Error> {
-    let is_meant = |by: AccountId| author.is_none_or(|it| it == by);
-    let (mut found, mut read) = (Vec::new(), 0);
+    let (mut found, mut bytes, mut read) = (Vec::new(), 0, 0);
     for _ in 0..PAGES {
-        if records.is_empty() || found.len() > CORRECTIONS || read >= MESSAGES {
+        if records.is_empty() || read >= MESSAGES {
             break;
         }
-        let page = store.ledger(group, Page::first_record(records.start)..=records.end - 1)?;
-        let changes = page.iter().flat_map(|(_, page)| page.deleted_in());
-        let is_wanted = |&(of, by, at): &(u64, AccountId, u64)| is_meant(by) && is_news(of, at);
-        let deleted = BTreeSet::from_iter(changes.filter(is_wanted).map(|it| it.0));
-        let next = page.as_ref().and_then(|it| Page::next_record(it.0)).unwrap_or(records.end);
-        let edits = page.iter().flat_map(|(_, page)| page.edited_in());
-        let edited =
-            edits.filter(is_wanted).map(|it| it.0).min().unwrap_or(next)..next.min(records.end);
-        let all = BTreeSet::from_iter(deleted.iter().copied().chain(edited));
+        let range = Page::first_record(records.start)..=records.end - 1;
+        let Some((first, page)) = store.ledger(group, range)? else {
+            return Ok((found, records.end));
+        };
+        let next = Page::next_record(first).unwrap_or(records.end);
+        let all = knowledge.candidates(&page, next.min(records.end), &is_news);
         let all = Vec::from_iter(all.range(records.clone()).copied());
-        for said in store.messages(group, &all)?.iter().flatten().filter_map(Item::said) {
-            let is_lasting = said.expires_ms.is_none();
-            let record = said.record.filter(|_| is_lasting && is_meant(said.sender.account));
-            let Some(record) = record else { continue };
-            let fate = match said.words {
-                Words::Deleted if deleted.contains(&record) => Fate::Deleted,
-                Words::DeletedByAdmin if deleted.contains(&record) => Fate::DeletedByAdmin,
-                _ if is_news(record, said.edited_in()) => Fate::Edited(said.edited_in()),
-                _ => continue,
-            };
-            found.push(Correction { record, fate });
+        for (item, &record) in store.messages(group, &all)?.iter().zip(&all) {
+            let told = knowledge.tell(&page, record, item.as_ref().and_then(Item::said));
+            let Some((correction, _)) = told.filter(|it| is_news(record, it.1)) else { continue };
+            bytes += encode(&correction).len();
+            if found.len() == CORRECTIONS || bytes > BYTES {
+                return Ok((found, record));
+            }
+            found.push(correction);
         }
         read += all.len();
         records.start = next;
     }
-    let next = found.get(CORRECTIONS).map_or(records.start, |it| it.record);
-    found.truncate(CORRECTIONS);
-    Ok((found, next))
+    Ok((found, records.start))
 }
 
-/// Takes the corrections of one author, or of an admin. Doing this again has no further effect.
+/// Takes one member's corrections, for a device of the account `own` that has read the log up to
+/// `cursor`. Doing this again has no further effect.
 pub(crate) fn correct<S: Store>(
     store: &mut S,
-    (group, by): (GroupId, Option<AccountId>),
+    (group, cursor, own): (GroupId, u64, &Account),
+    authority: Authority,
     corrections: &[Correction],
 ) -> Result<Outcome, S::Error> {
     let records = Vec::from_iter(corrections.iter().map(|it| it.record));
-    let mut plan = Plan { group, base: 0, passed: 0..0, insertion: Insertion::default() };
+    let mut plan = Plan { group, base: 0, passed: cursor..cursor, insertion: Insertion::default() };
     let (mut outcome, mut seen) = (Outcome::default(), BTreeSet::new());
-    for (item, &Correction { record, fate }) in
-        store.messages(group, &records)?.iter().zip(corrections)
-    {
+    for (item, correction) in store.messages(group, &records)?.iter().zip(corrections) {
         let Some((item, said)) = item.as_ref().and_then(|it| Some((it, it.said()?))) else {
             continue;
         };
-        let author = said.sender.account;
-        if is_own(item)
-            || said.text().is_none()
-            || by.is_some_and(|it| it != author)
-            || !seen.insert(record)
-        {
+        let (record, author) = (correction.record, said.sender.account);
+        if is_own(item) || !said.is_amendable() || !seen.insert(record) {
             continue;
         }
+        let fate = match correction.fate {
+            Fate::DeletedByAdmin if authority == Authority::Author(author) => {
+                correction.proved(group, own).or(Some(Fate::Deleted))
+            }
+            fate if authority.covers(author) => Some(fate),
+            fate if fate == Fate::DeletedByAdmin || author == own.id() => {
+                correction.proved(group, own)
+            }
+            _ => None,
+        };
         match fate {
-            Fate::Deleted | Fate::DeletedByAdmin => {
-                let is_admins = fate == Fate::DeletedByAdmin && by.is_none();
-                plan.erase(item, Deletion { record, by: (!is_admins).then_some(author) });
+            Some(Fate::Edited(edited_in)) => {
+                outcome.amended.extend(plan.outdate(item, edited_in).then_some(record));
+            }
+            Some(fate) => {
+                let by = (fate == Fate::Deleted).then_some(author);
+                plan.erase(item, Deletion { record, by }, None);
                 outcome.deleted.insert(record);
             }
-            Fate::Edited(edited_in) if edited_in > said.edited_in().max(record) => {
-                let reason = format!(
-                    "one from {} was edited after your backup, and this device lacks its new words",
-                    said.sender.person
-                );
-                let kind = Kind::Gap { from: record, reason };
-                let notice = Entry { group, time_ms: item.time_ms, ends: None, kind };
-                plan.insertion.outdated.insert(item.position, notice);
-                let edit = Edit { record: edited_in, words: None };
-                plan.insertion.ledger.edit(group, (record, author), edit);
-            }
-            Fate::Edited(_) => {}
+            None => {}
         }
     }
     if !plan.insertion.is_empty() {

@@ -19,7 +19,7 @@ use super::parcel::{Content, Earlier, Parcel, Request, Title};
 use super::plan::{Plan, is_own};
 use super::store::{FLOOR, GROUP_POSITIONS, Insertion, Store, pages, position_of};
 use super::stored_gaps::Search;
-use crate::conversation::Item;
+use crate::conversation::{Item, Words};
 use crate::timeline::{Entry, Kind, Message, Position};
 
 #[derive(Default, Serialize, Deserialize)]
@@ -134,9 +134,16 @@ impl Intake {
         self.groups.get(&group).and_then(|it| it.first_read).is_none_or(|it| it.1 >= epoch)
     }
 
-    /// Every group of which the store may have anything.
-    pub(crate) fn groups(&self, device: &Device) -> BTreeSet<GroupId> {
-        device.groups().map(|it| it.id()).chain(self.groups.keys().copied()).collect()
+    /// Every group of which the store may have anything. A conversation's are in order, as a taker lists
+    /// groups in the order in which their first messages come.
+    pub(crate) fn groups(&self, device: &Device) -> Vec<GroupId> {
+        let ids = device.groups().map(|it| it.id()).chain(self.groups.keys().copied());
+        let mut ids = Vec::from_iter(BTreeSet::from_iter(ids));
+        ids.sort_by_cached_key(|id| match id.is_direct() {
+            true => Some(id.generation() as usize),
+            false => device.groups_of(device.conversation(*id)).iter().position(|it| it == id),
+        });
+        ids
     }
 
     /// The conversations that have messages here, and that the device does not list: it knows nothing of
@@ -402,16 +409,23 @@ impl Import {
         let author = said.sender.account;
         let offer = offer.filter(|it| it.sender.account == author);
         let deletion = offer.and_then(Earlier::deletion).or(self.deletion(record, author, page));
-        match (deletion, offer.map(|it| &it.content)) {
-            _ if said.text().is_none() => {}
+        match (deletion, offer) {
+            _ if !said.is_amendable() => {}
             (Some(deletion), _) => {
-                self.plan.erase(item, deletion);
+                self.plan.erase(item, deletion, offer);
                 self.outcome.deleted.insert(record);
             }
-            (None, Some(Content::Text(written))) => {
-                self.outcome.amended.extend(self.plan.update(item, written, end).then_some(record));
+            (None, Some(offer)) => {
+                self.outcome.amended.extend(self.plan.update(item, offer, end).then_some(record));
+                if let (Words::Outdated, Content::Text(written)) = (&said.words, &offer.content) {
+                    match written.edited_in >= said.edited_in() {
+                        _ if offer.details.is_outdated => {}
+                        true => self.outcome.added.push(record),
+                        false => *self.outcome.left_out.entry(Obstacle::Outdated).or_default() += 1,
+                    }
+                }
             }
-            (None, _) => {}
+            (None, None) => {}
         }
     }
 

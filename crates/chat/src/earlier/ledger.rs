@@ -47,9 +47,9 @@ pub struct Page {
     wordless: Vec<u8>,
     /// The accounts whose deletions and edits have been dropped. None of their messages is taken.
     forgotten: BTreeSet<AccountId>,
-    /// The record in which each account last tried to delete each message that was here.
+    /// The record in which each account last tried to delete each message.
     deleted_in: BTreeMap<(u64, AccountId), u64>,
-    /// The first of those messages that each account has tried to edit, and the record of her last edit.
+    /// The first message here that each account has tried to edit, and the record of her last edit.
     edited_in: BTreeMap<AccountId, (u64, u64)>,
 }
 
@@ -82,10 +82,8 @@ impl Ledger {
             Aspect::Whole => {
                 let by = (traits.sender != Sender::Admin).then_some(sender.account);
                 self.delete(group, Deletion { record: target.record, by });
-                if is_found {
-                    let page = self.page(group, target.record);
-                    page.date_deletion((target.record, sender.account), record);
-                }
+                let page = self.page(group, target.record);
+                page.date_deletion((target.record, sender.account), record);
             }
             Aspect::Words if is_found => {
                 self.page(group, target.record).date_edit(sender.account, (target.record, record));
@@ -122,6 +120,17 @@ impl Ledger {
         }
     }
 
+    /// Notes when a message was changed, if it has been. A deletion was in this record at the latest.
+    pub(crate) fn date(&mut self, group: GroupId, said: &MessageView, deleted_in: u64) {
+        let (Some(record), author) = (said.record, said.sender.account) else { return };
+        if said.words.is_deleted() {
+            let by = (said.words == Words::Deleted).then_some(author);
+            self.date_deletion(group, Deletion { record, by }, deleted_in);
+        } else if said.edited_in() > 0 {
+            self.date_edit(group, (record, author), said.edited_in());
+        }
+    }
+
     /// The user has erased a group, of which the store has the pages that begin at these records.
     pub fn note_erased(&mut self, group: GroupId, pages: impl IntoIterator<Item = u64>) {
         let unsaved = self.0.keys().filter(|it| it.0 == group).map(|it| it.1);
@@ -152,6 +161,16 @@ impl Ledger {
 
     pub(super) fn delete(&mut self, group: GroupId, deletion: Deletion) {
         self.page(group, deletion.record).deletions.insert(deletion);
+    }
+
+    /// Which admin has made one is not known, so it is put down to nobody.
+    pub(super) fn date_deletion(&mut self, group: GroupId, deletion: Deletion, deleted_in: u64) {
+        let key = (deletion.record, deletion.by.unwrap_or_default());
+        self.page(group, key.0).date_deletion(key, deleted_in);
+    }
+
+    pub(super) fn date_edit(&mut self, group: GroupId, (of, by): (u64, AccountId), edited_in: u64) {
+        self.page(group, of).date_edit(by, (of, edited_in));
     }
 
     pub(super) fn edit(&mut self, group: GroupId, key: (u64, AccountId), edit: Edit) {
@@ -217,6 +236,11 @@ impl Page {
         self.edits.get(&(record, author))
     }
 
+    /// Each message that is not here and that this account has tried to edit, and the record of her last try.
+    pub(super) fn edits_by(&self, author: AccountId) -> impl Iterator<Item = (u64, u64)> {
+        self.edits.iter().filter(move |it| it.0.1 == author).map(|(key, it)| (key.0, it.record))
+    }
+
     /// The responses to a record, each with its own record and its person.
     pub(super) fn responses(&self, record: u64) -> impl Iterator<Item = (u64, &String, &Bytes)> {
         let from = self.responses.range((record, String::new())..);
@@ -226,6 +250,13 @@ impl Page {
     /// Each message that somebody has tried to delete, who has, and in which record she last did.
     pub(super) fn deleted_in(&self) -> impl Iterator<Item = (u64, AccountId, u64)> {
         self.deleted_in.iter().map(|(&(of, by), &at)| (of, by, at))
+    }
+
+    /// The last record in which this deletion may have been made, if that is known.
+    pub(super) fn date_of(&self, Deletion { record, by }: Deletion) -> Option<u64> {
+        let from = self.deleted_in.range((record, AccountId::default())..);
+        let tries = from.take_while(|(key, _)| key.0 == record);
+        tries.filter(|(key, _)| by.is_none_or(|it| it == key.1)).map(|it| *it.1).max()
     }
 
     /// The same for edits, but with only the first message for each person. Her last may be of a later one.

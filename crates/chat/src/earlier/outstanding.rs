@@ -3,18 +3,18 @@
 //! The group's state plays no part. Deletions go first, so that words which the taker has from
 //! elsewhere go soon, and then messages from the newest back.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use hawser_device::internal::encode;
-use hawser_protocol::GroupId;
+use hawser_protocol::{AccountId, GroupId};
 use serde::{Deserialize, Serialize};
 
-use super::ledger::Page;
-use super::parcel::{Earlier, Parcel};
+use super::ledger::{Deletion, Page};
+use super::parcel::{Content, Earlier, Parcel};
 use super::store::{Store, pages};
-use crate::conversation::Item;
-use crate::timeline::Position;
+use crate::conversation::{Item, amended_record};
+use crate::timeline::{Kind, Message, Position};
 
 /// A parcel ends with the message that takes it past this.
 const PARCEL_BYTES: usize = 512 << 10;
@@ -112,8 +112,34 @@ impl Outstanding {
                 false => packer.pack_records(store)?,
             }
         }
+        add_details(store, &mut packer.parcel)?;
         Ok((packer.parcel, packer.rest))
     }
+}
+
+/// Adds what the store knows of the messages' changes, and their items do not say.
+fn add_details<S: Store>(store: &mut S, parcel: &mut Parcel) -> Result<(), S::Error> {
+    let deleted =
+        Vec::from_iter(parcel.messages.iter().filter_map(|it| Some(it.deletion()?.record)));
+    let pages = pages(store, parcel.group, &deleted)?;
+    let mut amended = BTreeMap::new();
+    for message in &mut parcel.messages {
+        let date = |it: Deletion| pages[&Page::first_record(it.record)].date_of(it);
+        message.details.deleted_in = message.deletion().and_then(date);
+        if matches!(&message.content, Content::Text(it) if it.edited_in > 0 || !it.reactions.is_empty())
+        {
+            amended.insert(message.record, &mut message.details.amendments);
+        }
+    }
+    for entry in store.amendments(parcel.group, &Vec::from_iter(amended.keys().copied()))? {
+        if let Kind::Message(Message { sender, record: Some(record), .. }) = &entry.kind
+            && sender.account != AccountId::default()
+            && let Some(known) = amended_record(&entry).and_then(|it| amended.get_mut(&it))
+        {
+            known.insert(*record, (sender.account, sender.device, entry.time_ms));
+        }
+    }
+    Ok(())
 }
 
 struct Packer<'a> {
@@ -175,6 +201,8 @@ impl Packer<'_> {
             }
             (true, _) => {
                 self.bytes += encode(&message).len();
+                let has_file = item.said().is_some_and(|it| it.file.is_some());
+                self.parcel.files.extend(has_file.then_some((item.position, message.record)));
                 self.parcel.messages.push(message);
             }
         }

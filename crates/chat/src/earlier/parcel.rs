@@ -2,24 +2,24 @@
 //!
 //! It has no place for a lifetime, a group's key or a notice.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use hawser_device::internal::{decode, encode};
 use hawser_device::{GroupView, Peer, Person};
-use hawser_protocol::GroupId;
 use hawser_protocol::traits::{Aspect, Target};
 use hawser_protocol::wire::Attachment;
+use hawser_protocol::{AccountId, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
 
 use super::ledger::Deletion;
 use crate::conversation::{Item, Words};
+use crate::timeline::Position;
 
-/// Release `598afa08` reads only the first. It takes no parcel of a group in which it has no seat, and
-/// only those need a title.
-const UNTITLED: u8 = 1;
-const TITLED: u8 = 2;
-/// The same, for a muted conversation. Only a backup has these, as siblings share their mutes otherwise.
-const MUTED: u8 = 3;
+/// Release `598afa08` reads only this form, which has none of the fields that are skipped below. It takes
+/// no parcel of a group in which it has no seat, and only those need a title.
+const PLAIN: u8 = 1;
+const FULL: u8 = 2;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Parcel {
@@ -29,8 +29,15 @@ pub(crate) struct Parcel {
     pub(crate) deletions: Vec<Deletion>,
     #[serde(skip)]
     pub(crate) title: Option<Title>,
+    /// Only a backup says so, as siblings share their mutes otherwise.
     #[serde(skip)]
     pub(crate) is_muted: bool,
+    /// In a backup, the records from which its maker was still asking the group what has changed.
+    #[serde(skip)]
+    pub(crate) questions: BTreeSet<u64>,
+    /// The position and the record of each message with a file, on the device that makes it.
+    #[serde(skip)]
+    pub(crate) files: Vec<(Position, u64)>,
 }
 
 /// What a conversation is called, for a device that has no seat there.
@@ -64,6 +71,21 @@ pub(crate) struct Earlier {
     pub(super) time_ms: u64,
     pub(super) sender: Peer,
     pub(super) content: Content,
+    #[serde(skip)]
+    pub(super) details: Details,
+}
+
+/// What more is known of a message's changes.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Details {
+    /// Whether it is [outdated](Words::Outdated), so that its body stands for nothing.
+    pub(super) is_outdated: bool,
+    /// The last record in which it may have been deleted.
+    pub(super) deleted_in: Option<u64>,
+    /// See [`MessageView::proof`](crate::conversation::MessageView::proof).
+    pub(super) proof: Bytes,
+    /// Who sent its amendments and when, by their records.
+    pub(super) amendments: BTreeMap<u64, (AccountId, DeviceId, u64)>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -86,43 +108,72 @@ pub(super) struct Written {
 
 impl Parcel {
     pub(crate) fn new(group: GroupId) -> Self {
-        Self { group, messages: Vec::new(), deletions: Vec::new(), title: None, is_muted: false }
+        let (messages, deletions, title, is_muted, questions, files) = Default::default();
+        Self { group, messages, deletions, title, is_muted, questions, files }
     }
 
     pub(crate) fn to_bytes(&self) -> Vec<u8> {
-        match &self.title {
-            None => encode(&(UNTITLED, self)),
-            Some(title) => encode(&(if self.is_muted { MUTED } else { TITLED }, self, title)),
+        let all = self.messages.iter().map(|it| &it.details).enumerate();
+        let details = Vec::from_iter(all.filter(|it| *it.1 != Details::default()));
+        match self.title.is_none() && details.is_empty() {
+            true => encode(&(PLAIN, self)),
+            false => encode(&(FULL, self, &self.title, self.is_muted, &self.questions, details)),
         }
     }
 
     pub(crate) fn from_bytes(bytes: &[u8]) -> Option<Self> {
         match bytes.split_first()? {
-            (&UNTITLED, rest) => decode(rest).ok(),
-            (&form @ (TITLED | MUTED), rest) => {
-                let (parcel, title) = decode(rest).ok()?;
-                Some(Self { title: Some(title), is_muted: form == MUTED, ..parcel })
+            (&PLAIN, rest) => decode(rest).ok(),
+            (&FULL, rest) => {
+                let (mut parcel, title, is_muted, questions, details): (
+                    Self,
+                    _,
+                    _,
+                    _,
+                    Vec<(usize, _)>,
+                ) = decode(rest).ok()?;
+                for (index, details) in details {
+                    parcel.messages.get_mut(index)?.details = details;
+                }
+                Some(Self { title, is_muted, questions, ..parcel })
             }
             _ => None,
         }
+    }
+
+    /// Leaves what release `598afa08` can read of one with no title. Returns a parcel of the messages
+    /// that have lost anything by that, which a later release is to take first.
+    pub(crate) fn split_off_details(&mut self) -> Option<Self> {
+        let detailed = self.messages.iter().filter(|it| it.details != Details::default());
+        let messages = Vec::from_iter(detailed.cloned());
+        if messages.is_empty() || self.title.is_some() {
+            return None;
+        }
+        self.messages.retain_mut(|it| !std::mem::take(&mut it.details).is_outdated);
+        Some(Self { messages, ..Self::new(self.group) })
     }
 
     pub(crate) fn is_empty(&self) -> bool {
         self.messages.is_empty() && self.deletions.is_empty()
     }
 
+    /// Whether another group's is to follow. A group's first messages keep their place behind its deletions.
+    pub(crate) fn ends_turn(&self) -> bool {
+        !self.messages.is_empty() || self.deletions.is_empty()
+    }
+
     /// The record after the last that its maker is known to have read.
     pub(crate) fn end(&self) -> u64 {
         let last = |it: &Earlier| match &it.content {
-            Content::Text(written) => it.record.max(written.edited_in),
-            Content::Deleted { .. } => it.record,
+            Content::Text(written) if !it.details.is_outdated => it.record.max(written.edited_in),
+            _ => it.record,
         };
         self.messages.iter().map(last).max().map_or(0, |it| it.saturating_add(1))
     }
 
     /// How many of its messages have words.
     pub(crate) fn count(&self) -> usize {
-        self.messages.iter().filter(|it| it.deletion().is_none()).count()
+        self.messages.iter().filter(|it| it.deletion().is_none() && !it.details.is_outdated).count()
     }
 }
 
@@ -142,8 +193,8 @@ impl Earlier {
             Words::Unreadable => return None,
             Words::Deleted => Content::Deleted { by_admin: false },
             Words::DeletedByAdmin => Content::Deleted { by_admin: true },
-            Words::Text(body) => Content::Text(Box::new(Written {
-                body: body.clone(),
+            Words::Text(_) | Words::Outdated => Content::Text(Box::new(Written {
+                body: said.text().unwrap_or_default().into(),
                 not_mentioned: said.not_mentioned().into(),
                 reply_to: said.reply_to,
                 file: said.file.as_deref().cloned(),
@@ -156,7 +207,10 @@ impl Earlier {
                     .collect(),
             })),
         };
-        Some(Self { record, epoch, time_ms: item.time_ms, sender: said.sender.clone(), content })
+        let is_outdated = said.words == Words::Outdated;
+        let details = Details { is_outdated, proof: said.proof(), ..Details::default() };
+        let (time_ms, sender) = (item.time_ms, said.sender.clone());
+        Some(Self { record, epoch, time_ms, sender, content, details })
     }
 
     /// What has deleted it, if anything has.

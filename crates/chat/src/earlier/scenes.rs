@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use hawser_device::internal::DeviceRng;
-use hawser_protocol::GroupId;
 use hawser_protocol::wire::Payload;
+use hawser_protocol::{Account, GroupId};
 
-use super::corrections::{correct, corrections};
+use super::corrections::{Authority, Correction, Knowledge, correct, corrections};
 use super::intake::{Seat, Standing};
 use super::{FLOOR, Intake, Obstacle, Outcome, Outstanding, Packing, Parcel, Store, position_of};
-use crate::conversation::{Conversation, Item};
+use crate::conversation::{Conversation, Item, Words};
 use crate::samples::{entry, message, text};
 use crate::timeline::{Entry, Kind, Position};
 
@@ -58,6 +58,9 @@ macro_rules! store_scenes {
             a_flood_of_empty_amendments_keeps_nothing_out,
             no_words_are_kept_for_a_message_that_has_disappeared,
             a_correction_takes_old_words_and_a_later_copy_brings_the_new,
+            an_outdated_message_travels_and_takes_later_changes,
+            changes_that_came_in_a_parcel_keep_their_dates,
+            an_author_tells_of_changes_to_what_the_limit_has_taken,
             any_holes_and_any_order_of_parcels_come_to_what_the_log_says
         );
     };
@@ -116,6 +119,18 @@ impl<D: Driver> Phone<D> {
         (count, omitted.into_iter().collect())
     }
 
+    /// What it would tell, as the admin Eve, of the changes from this record on.
+    fn corrections_from(&mut self, end: u64) -> Vec<Correction> {
+        let me = hawser_protocol::AccountId::from_seed("eve", &[]);
+        let all = Knowledge { me, is_admin: true, askers: BTreeSet::new() };
+        self.driver.step(|it| corrections(it, (GROUP, &all), 0..end, |_, at| at >= end)).0
+    }
+
+    fn correct(&mut self, found: &[Correction]) {
+        let own = Account::new(<_>::default());
+        self.driver.step(|store| correct(store, (GROUP, 100, &own), Authority::Admin, found));
+    }
+
     /// Each message's record and its line, in the order of the records.
     fn shown(&mut self) -> Vec<(u64, String)> {
         let (mut before, mut all) = (Position::MAX, Vec::new());
@@ -141,10 +156,11 @@ fn logged(person: &str, record: u64, payload: Payload) -> Entry {
     entry(GROUP, record, message(person, record, payload))
 }
 
-/// A message's words, or `-`, and then its reactions.
+/// A message's words, or `-`, or `?` if it is outdated, and then its reactions.
 fn line(item: &Item) -> Option<(u64, String)> {
     let said = item.said()?;
-    let words = said.text().unwrap_or("-").to_owned();
+    let words =
+        said.text().unwrap_or(if said.words == Words::Outdated { "?" } else { "-" }).to_owned();
     Some((said.record?, said.reactions.values().fold(words, |all, it| all + it)))
 }
 
@@ -207,16 +223,68 @@ pub fn a_correction_takes_old_words_and_a_later_copy_brings_the_new<D: Driver>()
     let backup = author.pack(true);
     author.read([("eve", 6, Payload::deletion(1)), ("eve", 7, Payload::edit(2, "gate 5"))]);
     author.read([("bo", 8, Payload::deletion(3))]);
-    let (found, _) = author.driver.step(|it| corrections(it, (GROUP, None), 0..5, |_, at| at >= 5));
+    let found = author.corrections_from(5);
     new.take(&backup);
     for _ in 0..2 {
-        new.driver.step(|store| correct(store, (GROUP, None), &found));
-        assert_eq!(new.lines(), ["-", "m3"]);
-        assert!(new.driver.listed(GROUP).iter().all(|it| ![2, 4].contains(it)));
+        new.correct(&found);
+        assert_eq!(new.lines(), ["-", "?+", "m3"]);
+        assert!(!new.driver.listed(GROUP).contains(&4));
         assert_eq!(new.take(&backup), (0, vec![(Obstacle::Outdated, 1)]));
     }
     new.take(&author.pack(true));
     assert_eq!(new.lines(), ["-", "gate 5+", "m3"]);
+}
+
+/// Bugs VP3 and VP8.
+pub fn an_outdated_message_travels_and_takes_later_changes<D: Driver>() {
+    let [mut author, mut new, mut tablet, mut next] = [(); 4].map(|()| Phone::<D>::new());
+    author.read([1, 2, 3].map(|it| ("eve", it, Payload::text(format!("m{it}")))));
+    let backup = author.pack(true);
+    author.read([1, 2, 3].map(|it| ("eve", 3 + it, Payload::edit(it, "missed"))));
+    new.take(&backup);
+    tablet.take(&backup);
+    new.correct(&author.corrections_from(4));
+    for phone in [&mut tablet, &mut next] {
+        assert_eq!(phone.take(&new.pack(true)), (0, vec![]));
+    }
+    for phone in [&mut new, &mut tablet, &mut next] {
+        assert_eq!(phone.take(&backup), (0, vec![(Obstacle::Outdated, 3)]));
+        phone.read([("bo", 7, Payload::edit(3, "forged")), ("bo", 8, Payload::reaction(1, "+"))]);
+        assert_eq!(phone.lines(), ["?+", "?", "?"]);
+        phone.read([("eve", 9, Payload::edit(1, "later")), ("eve", 10, Payload::deletion(2))]);
+        assert_eq!(phone.lines(), ["later+", "-", "?"]);
+        assert!(phone.driver.listed(GROUP).contains(&1));
+        assert_eq!(phone.take(&author.pack(true)), (1, vec![]));
+        assert_eq!(phone.lines(), ["later+", "-", "missed"]);
+    }
+}
+
+/// Bug VP2.
+pub fn changes_that_came_in_a_parcel_keep_their_dates<D: Driver>() {
+    let (mut old, mut new) = (Phone::<D>::new(), Phone::<D>::new());
+    old.read([1, 2, 3, 4].map(|it| ("eve", it, Payload::text("old"))));
+    old.read([("eve", 5, Payload::deletion(1)), ("eve", 6, Payload::edit(2, "new"))]);
+    old.read([("eve", 7, Payload::admin_deletion(3)), ("eve", 8, Payload::edit(4, "new"))]);
+    new.take(&old.pack(true));
+    for (end, count) in [(5, 4), (6, 3), (7, 2), (8, 1), (9, 0)] {
+        let found = new.corrections_from(end);
+        assert_eq!((found.len(), found), (count, old.corrections_from(end)));
+    }
+}
+
+/// Bug UW2.
+pub fn an_author_tells_of_changes_to_what_the_limit_has_taken<D: Driver>() {
+    let (mut author, mut new) = (Phone::<D>::new(), Phone::<D>::new());
+    author.read([1, 2, 3, 4].map(|it| ("eve", it, Payload::text(format!("m{it}")))));
+    author.read([("cy", 5, Payload::text("m5"))]);
+    new.take(&author.pack(true));
+    author.read([("eve", 6, Payload::deletion(1)), ("eve", 7, Payload::edit(2, "new"))]);
+    author.driver.set_limit(Some(LIMIT_BYTES));
+    author.read_filler(8..200);
+    author.read([("eve", 200, Payload::deletion(3)), ("eve", 201, Payload::edit(4, "new"))]);
+    author.read([("bo", 202, Payload::deletion(5)), ("bo", 203, Payload::edit(5, "forged"))]);
+    new.correct(&author.corrections_from(6));
+    assert_eq!(new.lines(), ["-", "?", "-", "?", "m5"]);
 }
 
 /// Bug ZD2.

@@ -26,11 +26,13 @@ pub fn position_of(record: u64, other: Position) -> Position {
 pub struct Insertion {
     /// Entries for positions below [`FLOOR`]. Each replaces anything but a message that is there.
     pub earlier: BTreeMap<Position, Entry>,
-    /// Edits and reactions that must follow entries which the device has read itself.
+    /// Edits and reactions that must follow entries which the device has read itself, and word of
+    /// each other change to a message that the store has.
     pub appended: Vec<Entry>,
     /// Deletions of messages that the store has. They are applied, and get no position.
     pub deletions: Vec<Entry>,
-    /// Notices that take the place of the earlier messages at these positions, and of their edits.
+    /// [Outdated](crate::timeline::Kind::Outdated) entries, for the earlier messages at these positions.
+    /// Their edits go, and their reactions and files stay.
     pub outdated: BTreeMap<Position, Entry>,
     /// The other deletions.
     pub ledger: Ledger,
@@ -66,6 +68,11 @@ pub trait Store {
         group: GroupId,
         records: &[u64],
     ) -> Result<Vec<Option<Item>>, Self::Error>;
+
+    /// The last edits and the reactions of those messages, if it keeps entries.
+    fn amendments(&mut self, _group: GroupId, _records: &[u64]) -> Result<Vec<Entry>, Self::Error> {
+        Ok(Vec::new())
+    }
 
     /// The first of a group's pages in the [ledger](Ledger) that begins in a range, with its first record.
     fn ledger(

@@ -111,9 +111,11 @@ impl History {
     }
 
     fn insert_earlier(&mut self, group: GroupId, insertion: Insertion) -> Result<(), Missing> {
-        let Insertion { mut earlier, appended, deletions, outdated, mut ledger } = insertion;
-        let replaced = BTreeSet::from_iter(outdated.keys().copied());
-        earlier.extend(outdated);
+        let Insertion { earlier, appended, deletions, outdated, mut ledger } = insertion;
+        let holder = |at: &Position| self.ids(group).get(self.place(group, *at)).copied();
+        let outdated =
+            Vec::from_iter(outdated.into_iter().filter_map(|it| Some((holder(&it.0)?, it))));
+        self.require(outdated.iter().map(|it| it.0))?;
         let (mut fresh, mut amendments) = (Conversation::new(group), Vec::new());
         let newest = self.newest + appended.len() as u64;
         for (position, entry) in earlier.into_iter().chain((self.newest + 1..).zip(appended)) {
@@ -134,6 +136,12 @@ impl History {
         }
         self.require(additions.keys().flatten().copied())?;
         let mut touched = BTreeSet::new();
+        for (id, (position, entry)) in outdated {
+            if let Kind::Outdated { edited_in, .. } = entry.kind {
+                self.segment_mut(id)?.outdate(position, edited_in);
+                touched.insert(id);
+            }
+        }
         for (id, (position, entry)) in holders.into_iter().zip(amendments) {
             let Some(id) = id else { continue };
             ledger.note_amendment(&entry, true, self.clock.now_ms);
@@ -145,7 +153,7 @@ impl History {
                 id.unwrap_or_else(|| self.insert(0, Summary { group, ..<_>::default() }, vec![]));
             let mut segment = self.resident.remove(&id).expect("it has been required");
             self.erased.extend(segment.take_erasures().into_iter().map(|(position, _)| position));
-            let is_kept = |it: &Item| it.said().is_some() && !replaced.contains(&it.position);
+            let is_kept = |it: &Item| it.said().is_some();
             let (said, notices) = segment.into_items().into_iter().partition(is_kept);
             // Of two items for one position, the later of these stays.
             let all = [notices, items, said].into_iter().flatten().map(|it| (it.position, it));
@@ -154,7 +162,6 @@ impl History {
             touched.insert(id);
         }
         touched.into_iter().for_each(|id| self.settle(id));
-        self.erased.extend(replaced);
         self.pages.unmerged.extend(ledger);
         (self.newest, self.is_queue_dirty) = (newest, true);
         Ok(())

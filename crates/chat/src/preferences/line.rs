@@ -40,7 +40,7 @@ pub enum Nature {
 impl Line {
     /// For a store of entries.
     pub fn of_entry(entry: &Entry) -> Self {
-        let Kind::Message(message) = &entry.kind else { return Self::Notice(entry.kind.clone()) };
+        let Some(message) = entry.kind.message() else { return Self::Notice(entry.kind.clone()) };
         let payload = Payload::parse(&message.payload);
         let traits = payload.as_ref().filter(|it| it.kind.is_some()).map(Payload::traits);
         let is_deleted = traits.as_ref().zip(message.record).is_some_and(|(it, at)| it.erases(at));

@@ -51,6 +51,12 @@ pub(super) enum Note {
         group: GroupId,
         unread: Unread,
     },
+    /// A `Parcel` that release `598afa08` could not read, and can do without. The one that it can follows.
+    Details {
+        to: DeviceId,
+        group: GroupId,
+        file: Attachment,
+    },
 }
 
 /// How the person has set a group. Two are merged by taking the greater of each field.

@@ -78,6 +78,10 @@ impl Inbox {
         self.0.iter().any(|it| it.is_from_listed(device))
     }
 
+    pub(super) fn has_parcel_of(&self, device: &Device, group: GroupId) -> bool {
+        self.0.iter().any(|it| it.group == group && it.is_from_listed(device))
+    }
+
     /// The groups of which a sibling's parcels are waiting.
     pub(super) fn groups_from(&self, from: DeviceId) -> BTreeSet<GroupId> {
         self.0.iter().filter(|it| it.from == from).map(|it| it.group).collect()

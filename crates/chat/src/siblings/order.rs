@@ -393,25 +393,32 @@ impl Order {
     ) -> Result<bool, S::Error> {
         let (to, &Progress { group, ref outstanding, .. }) = (self.to, &self.groups[at]);
         let (mut parcel, rest) = outstanding.next(store, &self.packing(device, group))?;
-        let view = device.group(group);
+        let (held, view) = (outstanding.without(&rest), device.group(group));
         let seat = view.filter(|it| it.is_staying(to)).and_then(|it| it.seated_in(to));
         if seat.is_none() && !parcel.messages.is_empty() {
             parcel.title = Some(intake.title(device, group));
         }
-        if !parcel.is_empty() {
-            let note = |file| Note::Parcel { to, group, file }.to_payload();
+        let turn = if parcel.ends_turn() { self.groups.len() - 1 } else { at };
+        let details = parcel.split_off_details().map(|it| (it, true));
+        for (parcel, is_details) in
+            details.into_iter().chain((!parcel.is_empty()).then_some((parcel, false)))
+        {
+            let note = |file| match is_details {
+                true => Note::Details { to, group, file }.to_payload(),
+                false => Note::Parcel { to, group, file }.to_payload(),
+            };
             let Ok(id) = device.send_to_sibling((channel, to), &parcel.to_bytes(), note, now_ms)
             else {
                 return Ok(false);
             };
-            let cargo = Cargo::Parcel(group, outstanding.without(&rest));
+            let cargo = Cargo::Parcel(group, held.clone());
             self.note_flight(Flight { channel, id, cargo });
             self.must_close |= self.scope == Scope::Everything;
             self.is_fresh = false;
         }
         let progress = self.groups.remove(at).expect("it has just been used");
         let seat = seat.or(progress.seat).or(Some(NO_SEAT));
-        self.groups.push_back(Progress { seat, outstanding: rest, ..progress });
+        self.groups.insert(turn, Progress { seat, outstanding: rest, ..progress });
         Ok(true)
     }
 }

@@ -198,6 +198,8 @@ impl Reading {
             | Kind::Declined { .. } => self.interrupt(),
             Kind::Message(_)
             | Kind::Reapplied(_)
+            | Kind::Outdated { .. }
+            | Kind::Corrected { .. }
             | Kind::Renamed { .. }
             | Kind::Done { .. }
             | Kind::Disappeared { .. }
@@ -228,5 +230,6 @@ fn is_harmless(kind: &Kind) -> bool {
             | Kind::Done { .. }
             | Kind::Disappeared { .. }
             | Kind::Reapplied(_)
+            | Kind::Corrected { .. }
     )
 }

@@ -8,7 +8,7 @@ use hawser_protocol::wire::{Payload, Policy, Who, payload};
 use serde::Serialize;
 
 use super::Enclosure;
-use crate::timeline::{Cause, Kind};
+use crate::timeline::{Cause, Kind, Message};
 
 /// Anything but a message. Each `by` and `from` is a handle, and each `reason` is fit to show.
 #[derive(Debug, Clone, PartialEq, Serialize)]
@@ -196,6 +196,9 @@ impl Notice {
                 Self::Undecryptable { from: sender.person.clone() }
             }
             Kind::Gap { reason, .. } => Self::Gap { reason: reason.clone() },
+            Kind::Outdated { message, .. } => {
+                Self::Gap { reason: Message::outdated_reason(&message.sender) }
+            }
             Kind::Delayed { reason, .. } => Self::Delayed { reason: reason.clone() },
             Kind::Unconfirmed { strangers } => Self::Unconfirmed { strangers: strangers.clone() },
             Kind::Alarm { reason, .. } => {
@@ -206,6 +209,7 @@ impl Notice {
             }
             Kind::Message(_)
             | Kind::Reapplied(_)
+            | Kind::Corrected { .. }
             | Kind::Done { .. }
             | Kind::Disappeared { .. }
             | Kind::Declined { .. } => return None,

@@ -18,8 +18,8 @@ use crate::exit::usage;
 
 /// Save your messages in a file under a passphrase, in case this device is lost
 ///
-/// It holds no group's keys, no disappearing messages and no copies of files. HAWSER_BACKUP_PASSPHRASE
-/// saves being asked for the passphrase.
+/// It holds the files that this device has fetched, but no group's keys and no disappearing messages.
+/// HAWSER_BACKUP_PASSPHRASE saves being asked for the passphrase.
 #[derive(clap::Args)]
 pub(crate) struct Backup {
     /// A file that does not exist yet
@@ -40,7 +40,7 @@ pub(super) async fn back_up(Backup { file }: Backup, session: &Session) -> Resul
 /// Take in the messages of a backup that this device lacks
 ///
 /// A conversation that this device is not in can be read, and goes on once it adds this device. A message
-/// that was deleted or edited after the backup is shown until its author or an admin next connects.
+/// that was deleted or edited after the backup is shown until a member who can say so next connects.
 #[derive(clap::Args)]
 pub(crate) struct Restore {
     /// What `hawser backup` or the app wrote

@@ -1,7 +1,7 @@
 //! The shapes that `--json` prints. `docs/cli.md` describes them.
 
 use hawser_client::conversation::amended_record;
-use hawser_client::timeline::{Cause, EARLIER, Entry, Kind, Position};
+use hawser_client::timeline::{Cause, EARLIER, Entry, Kind, Message, Position};
 use hawser_client::{AskedBy, GroupView, Hold, Label, Peer, Person, Wait};
 use hawser_protocol::wire::payload::Kind as Says;
 use hawser_protocol::wire::{Attachment, Payload, Policy};
@@ -86,6 +86,7 @@ pub(super) fn entry(position: Position, entry: &Entry) -> Value {
             object
         }
         Kind::Reapplied(it) => json!({ "kind": "reapplied", "record": it.record }),
+        Kind::Corrected { record } => json!({ "kind": "reapplied", "record": null, "of": record }),
         Kind::Declined { .. } => json!({ "kind": "declined" }),
         Kind::Removed { epoch, by } => {
             json!({ "kind": "removed", "epoch": epoch, "by": by.as_ref().map(peer) })
@@ -111,6 +112,10 @@ pub(super) fn entry(position: Position, entry: &Entry) -> Value {
         kind @ (Kind::Gap { from, reason } | Kind::Delayed { from, reason }) => {
             let delayed = matches!(kind, Kind::Delayed { .. });
             json!({ "kind": "gap", "record": from, "reason": reason, "delayed": delayed })
+        }
+        Kind::Outdated { message, .. } => {
+            let reason = Message::outdated_reason(&message.sender);
+            json!({ "kind": "gap", "record": message.record, "reason": reason, "delayed": false })
         }
         Kind::Unconfirmed { strangers } => {
             json!({ "kind": "unconfirmed", "strangers": peers(strangers) })

@@ -184,6 +184,7 @@ pub(super) fn said(time_ms: u64, said: &MessageView) -> String {
         Words::Text(text) => captioned(said.file.as_deref(), text),
         Words::Deleted => "[deleted]".into(),
         Words::DeletedByAdmin => "[deleted by an admin]".into(),
+        Words::Outdated => "[this device lacks its new words]".into(),
         Words::Unreadable => UNREADABLE.into(),
     };
     let notes = said.reply_to.map(|record| format!("to #{record}")).into_iter();

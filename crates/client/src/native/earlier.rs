@@ -116,6 +116,11 @@ impl Client {
                 return Ok(messages);
             }
             let step = self.handle.command(move |session, store| {
+                if let Some(file) =
+                    backup.poll_copy().map(|it| store.whole_copy(it)).transpose()?.flatten()
+                {
+                    backup.handle_copy(&file);
+                }
                 let store = &mut EarlierStore::new(store, session.device.person());
                 Ok((backup.advance(&session.device, &session.siblings, store)?, backup))
             });
@@ -146,12 +151,15 @@ impl Client {
             let bytes = restore.poll_read().map(&mut read).transpose()?;
             let step = self.handle.command(move |session, store| {
                 bytes.map_or(Ok(()), |it| restore.handle_read(&it))?;
-                let (store, now_ms) =
+                let (earlier, now_ms) =
                     (&mut EarlierStore::new(store, session.device.person()), session.now_ms());
-                Ok((
-                    restore.advance(&session.device, &mut session.siblings, store, now_ms)?,
-                    restore,
-                ))
+                let imported =
+                    restore.advance(&session.device, &mut session.siblings, earlier, now_ms)?;
+                restore
+                    .take_copy()
+                    .map(|(at, file)| store.keep_whole_copy(at, &file))
+                    .transpose()?;
+                Ok((imported, restore))
             });
             match step.await? {
                 (Some(imported), _) => return Ok(imported),

@@ -87,14 +87,8 @@ impl Client {
 
     /// The file of the message at this position, if this device has a copy of all of it.
     pub async fn kept_file(&self, position: Position) -> Result<Option<Vec<u8>>, Error> {
-        let (_, file) = self.attachment(position).await?;
-        let mut bytes = Vec::with_capacity(file.size as usize);
-        for index in 0..file.parts().count() {
-            let copy = self.handle.read(move |store| store.copy(position, index)).await?;
-            let Some(part) = copy else { return Ok(None) };
-            bytes.extend(part);
-        }
-        Ok(Some(bytes))
+        self.attachment(position).await?;
+        self.handle.read(move |store| store.whole_copy(position)).await
     }
 
     /// The file of the message at this position, from this device's copy or else from the relays.

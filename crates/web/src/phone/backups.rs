@@ -6,6 +6,7 @@ use std::ops::Range;
 use hawser_client::CommandError;
 use hawser_client::backup::{Backup, Restore, Salt};
 use hawser_client::history::HistoryStore;
+use hawser_client::timeline::Position;
 use hawser_client::transcript::Transcript;
 use hawser_protocol::GroupId;
 use serde_json::{Value, json};
@@ -55,11 +56,23 @@ impl Phone {
         Ok(restore.handle_read(bytes).inspect_err(|_| self.job = None)?)
     }
 
+    pub(crate) fn poll_backup_copy(&self) -> Option<Position> {
+        if let Some(Job::Backup(backup)) = &self.job { backup.poll_copy() } else { None }
+    }
+
+    pub(crate) fn handle_backup_copy(&mut self, file: &[u8]) -> Result<(), Error> {
+        let Some(Job::Backup(backup)) = &mut self.job else { return Err(Error::NoJob) };
+        backup.handle_copy(file);
+        Ok(())
+    }
+
     /// Answers with null until the job is done, and then with how many messages it has dealt with, and
     /// what it has left out.
     pub(crate) fn advance_job(&mut self, now_ms: u64) -> Result<Value, Error> {
-        let Self { device, siblings, history, notes, job, .. } = self;
-        if history.is_behind() {
+        let Self { device, siblings, history, notes, job, files, .. } = self;
+        // A copy that has been given must be followed by its step.
+        if history.is_behind() && !matches!(job, Some(Job::Backup(it)) if it.poll_copy().is_some())
+        {
             return Ok(Value::Null);
         }
         let store = &mut HistoryStore { history, preferences: &mut notes.preferences };
@@ -79,6 +92,7 @@ impl Phone {
             Some(Job::Restore(_)) if store.history.is_trimming() => return Ok(Value::Null),
             Some(Job::Restore(restore)) => {
                 let Some(imported) = restore.advance(device, siblings, store, now_ms)? else {
+                    files.copies.extend(restore.take_copy().map(|(at, it)| (at, Some(it.into()))));
                     return Ok(Value::Null);
                 };
                 *job = None;

@@ -48,6 +48,30 @@ impl Store {
             .and_then(|(seed, sealed)| self.seal.open(&place(position, part), &seed, sealed).ok()))
     }
 
+    /// The file of the message at a position, if all of it is here.
+    pub(in crate::native) fn whole_copy(
+        &self,
+        position: Position,
+    ) -> Result<Option<Vec<u8>>, Error> {
+        let Some(file) = self.entry_at(position)?.and_then(|it| it.file()) else { return Ok(None) };
+        let mut bytes = Vec::new();
+        for index in 0..file.parts().count() {
+            let Some(part) = self.copy(position, index)? else { return Ok(None) };
+            bytes.extend(part);
+        }
+        Ok(Some(bytes))
+    }
+
+    /// [Keeps](Self::keep_copy) each of its parts.
+    pub(in crate::native) fn keep_whole_copy(
+        &self,
+        position: Position,
+        file: &[u8],
+    ) -> Result<(), Error> {
+        let mut parts = Attachment::plain_parts(file).enumerate();
+        parts.try_for_each(|(index, part)| self.keep_copy(position, index, part))
+    }
+
     /// Keeps a part, unless the disk has no room for it, or the limit has none for its file beside the
     /// messages. Fails if the message has been deleted or has disappeared meanwhile.
     pub(in crate::native) fn keep_copy(

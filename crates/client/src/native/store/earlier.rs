@@ -10,6 +10,7 @@ use hawser_chat::timeline::{Entry, Position};
 use hawser_protocol::GroupId;
 use rusqlite::params;
 
+use super::messages::Amendments;
 use super::timeline::TimelineEditor;
 use super::{End, PAGE, Store, preferences};
 use crate::native::Error;
@@ -53,6 +54,17 @@ impl earlier::Store for EarlierStore<'_> {
 
     fn messages(&mut self, group: GroupId, records: &[u64]) -> Result<Vec<Option<Item>>, Error> {
         self.store.messages(|it| it.get_all(group, records, self.clock))
+    }
+
+    fn amendments(&mut self, group: GroupId, records: &[u64]) -> Result<Vec<Entry>, Error> {
+        self.store.messages(|messages| {
+            let mut entries = Vec::new();
+            for (_, slot) in messages.index.find_all(group, records)?.into_values() {
+                let with = Amendments::LastEditAndReactions;
+                entries.extend(messages.amendments(group, 0, slot, with)?.into_values());
+            }
+            Ok(entries)
+        })
     }
 
     fn ledger(

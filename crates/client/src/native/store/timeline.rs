@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use hawser_chat::conversation::{BLANK, Clock, Conversation, Timer, amended_record};
-use hawser_chat::earlier::{Insertion, Ledger, position_of};
+use hawser_chat::earlier::{Insertion, Ledger, position_of, restated};
 use hawser_chat::internal::is_kept;
 use hawser_chat::preferences::GroupPreferences;
-use hawser_chat::timeline::{Entry, Kind, Message, Operation, Position};
+use hawser_chat::timeline::{EARLIER, Entry, Kind, Message, Operation, Position};
 use hawser_protocol::GroupId;
 use hawser_protocol::traits::{Aspect, Target};
 use rusqlite::{Row, params};
@@ -102,12 +102,15 @@ impl<'a> TimelineEditor<'a> {
         }
         self.append(insertion.appended.clone(), me, wall_ms().into())?;
         insertion.deletions.iter().try_for_each(|it| self.index(0, it.clone(), None, me))?;
-        for (&position, notice) in &insertion.outdated {
+        for (&position, outdated) in &insertion.outdated {
             if let Some(Slot::Message(slot)) = self.messages.index.get(group, position)? {
                 let edits =
                     self.messages.amendments(group, position, slot, Amendments::AllEdits)?;
                 let blanks = edits.into_iter().map(|(at, it)| (at, Entry { kind: BLANK, ..it }));
-                self.erase(blanks.chain([(position, notice.clone())]).collect())?;
+                self.erase(blanks.collect())?;
+                self.overwrite(position, outdated)?;
+                let slot = MessageSlot { last_edit: None, ..slot };
+                self.messages.index.set(group, position, Some(slot))?;
             }
         }
         self.ledger.extend(insertion.ledger.clone());
@@ -119,7 +122,7 @@ impl<'a> TimelineEditor<'a> {
     fn replace(&mut self, position: Position, entry: &Entry) -> Result<bool, Error> {
         let (store, group) = (self.messages.store, entry.group);
         let old = self.messages.entry(group, position)?;
-        if matches!(old.kind, Kind::Message(_)) && amended_record(&old).is_none() {
+        if old.kind.message().is_some() && amended_record(&old).is_none() {
             return Ok(false);
         }
         self.messages.index.remove(group, position)?;
@@ -137,7 +140,7 @@ impl<'a> TimelineEditor<'a> {
         let position = last.and_then(|it| Some(position_of(record, it)).filter(|at| *at <= it));
         let Some(position) = position else { return Ok(()) };
         let Some(copy) = store.entry_at(position)? else { return Ok(()) };
-        let Kind::Message(message) = copy.kind.clone() else { return Ok(()) };
+        let Some(message) = copy.kind.message().cloned() else { return Ok(()) };
         let Some(Slot::Message(slot)) = self.messages.index.get(group, position)? else {
             return self.erase(vec![(position, Entry { kind: Kind::Reapplied(message), ..copy })]);
         };
@@ -184,16 +187,8 @@ impl<'a> TimelineEditor<'a> {
     pub(super) fn erase(&mut self, erasures: Vec<(Position, Entry)>) -> Result<(), Error> {
         let store = self.messages.store;
         for (position, entry) in erasures {
-            let old_bytes = store.counted_bytes_at(position)?;
-            let (seed, sealed) = store.seal.seal(&position.to_be_bytes(), &entry.to_bytes());
-            store
-                .db
-                .prepare_cached(
-                    "UPDATE timeline SET errand = ?, seed = ?, sealed = ? WHERE position = ?",
-                )?
-                .execute(params![entry.ends.map(code), seed, sealed, position])?;
-            self.growth_bytes +=
-                counted_bytes(&entry, sealed.len()) - old_bytes - store.drop_copies(position)?;
+            self.overwrite(position, &entry)?;
+            self.growth_bytes -= store.drop_copies(position)?;
             // A deleted message keeps its place.
             let slot = match entry.kind {
                 Kind::Message(it) => Some(MessageSlot { record: it.record, ..<_>::default() }),
@@ -201,6 +196,17 @@ impl<'a> TimelineEditor<'a> {
             };
             self.messages.index.set(entry.group, position, slot)?;
         }
+        Ok(())
+    }
+
+    fn overwrite(&mut self, position: Position, entry: &Entry) -> Result<(), Error> {
+        let store = self.messages.store;
+        let old_bytes = store.counted_bytes_at(position)?;
+        let (seed, sealed) = store.seal.seal(&position.to_be_bytes(), &entry.to_bytes());
+        let update = "UPDATE timeline SET errand = ?, seed = ?, sealed = ? WHERE position = ?";
+        let terms = params![entry.ends.map(code), seed, sealed, position];
+        store.db.prepare_cached(update)?.execute(terms)?;
+        self.growth_bytes += counted_bytes(entry, sealed.len()) - old_bytes;
         Ok(())
     }
 
@@ -296,6 +302,12 @@ impl<'a> TimelineEditor<'a> {
                 let (refused, edited) = apply(Amendments::LastEdit)?;
                 if !refused.is_empty() {
                     return self.erase(refused);
+                }
+                if EARLIER.contains(&target)
+                    && let Kind::Outdated { .. } = self.messages.entry(group, target)?.kind
+                    && let Some(entry) = edited.item(target).and_then(|it| restated(group, it))
+                {
+                    self.overwrite(target, &entry)?;
                 }
                 slot.unread = GroupPreferences::default().unread(&edited, me);
                 slot.last_edit.replace(position)

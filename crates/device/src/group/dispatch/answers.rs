@@ -445,7 +445,7 @@ impl Group {
             first_pending_message: self
                 .outbox
                 .first_in_order()
-                .filter(|_| !member.roster.lacks_peer()),
+                .filter(|_| !(member.roster.lacks_peer() || self.outbox.is_blocked())),
             keyed_epoch: member.roster.epoch() + u64::from(!self.pending_commits.is_empty()),
             is_held: self.awaits_revocation() || self.checks.awaits_attestation(),
             is_put_off: self.is_put_off(),

@@ -33,6 +33,7 @@ impl Group {
         cx: &mut Scope,
     ) -> Result<MessageId, CommandError> {
         self.check_may_write(self.outbox.is_full(), cx)?;
+        let content = content.proved(&cx.device.identity, cx.group, self.feed.cursor());
         let id = self.outbox.push(content, self.intents.last_id(), cx);
         self.outbox.date_newest(cx);
         if let Some(hold) = self.hold(id, cx.group, cx.device) {
@@ -42,11 +43,17 @@ impl Group {
     }
 
     pub(in crate::group) fn can_send_aside(&self, device: &Context) -> bool {
+        // Members are looked up only once something is queued, so an aside cannot wait for that.
+        let facts = || SendFacts {
+            is_checking_members: false,
+            has_revoked_member: self.standing.member().is_some_and(|it| !it.revoked.is_empty()),
+            ..self.send_facts(device)
+        };
         self.status() == Status::Member
             && self.consent.request().is_none()
             && !(self.is_leaving(device.id) || self.is_deserted())
             && self.outbox.has_room_ahead()
-            && may_queue(&self.send_facts(device), Class::Answer)
+            && may_queue(&facts(), Class::Answer)
     }
 
     pub(crate) fn send_aside(&mut self, bytes: Bytes, cx: &mut Scope) -> bool {

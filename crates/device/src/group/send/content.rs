@@ -2,8 +2,10 @@
 
 use bytes::Bytes;
 use hawser_protocol::Purpose;
+use hawser_protocol::limits::PAYLOAD_BYTES;
 use hawser_protocol::traits::{Aspect, Target};
 use hawser_protocol::wire::{GroupName, LabelTexts, Message, Payload, Revocation};
+use hawser_protocol::{GroupId, Identity};
 use serde::{Deserialize, Serialize};
 
 use super::want::{Answer, Want};
@@ -53,6 +55,17 @@ impl Content {
     /// message is logged is that of its epoch, for every reader.
     pub(in crate::group) fn needs_admin(&self) -> bool {
         matches!(self, Self::Payload(it) if Payload::needs_admin(it))
+    }
+
+    /// Gives an edit or a deletion its [proof](Payload::prove), if there is room for that.
+    pub(in crate::group) fn proved(self, identity: &Identity, group: GroupId, cursor: u64) -> Self {
+        let Self::Payload(bytes) = &self else { return self };
+        let proof = Payload::parse(bytes).and_then(|it| it.prove(identity, group, cursor));
+        let Some(proof) = proof else { return self };
+        // Protobuf merges messages that are joined, so fields that this version does not know stay.
+        let field = Payload { proof: proof.into(), ..Payload::default() }.to_bytes();
+        let proved = [&bytes[..], &field].concat();
+        if proved.len() <= PAYLOAD_BYTES { Self::Payload(proved.into()) } else { self }
     }
 
     /// Unless its sender `is_waiting`, the others drop what they kept for it of earlier epochs.

@@ -140,3 +140,25 @@ fn a_block_stops_his_messages_while_no_device_that_could_end_it_is_connected() {
         assert_eq!(failures(&world, ANA, id), 1 - is_taken, "{ending}");
     }
 }
+
+/// Bug VP9.
+#[test]
+fn a_message_that_waits_as_blocked_keeps_no_new_device_of_its_sender_out() {
+    let mut world = scene(1);
+    let id = say(&mut world, BO, "ana", "one");
+    let tablet = world.enrol_sibling(BO);
+    world.go_offline(BO);
+    block(&mut world, tablet, "ana");
+    world.send(ANA, id, "unwanted");
+    world.run(30_000);
+    let laptop = world.enrol_sibling(ANA);
+    let to = world.id(laptop);
+    world.phones[ANA].device.share_with(to, world.now_ms).unwrap();
+    world.run(30_000);
+    assert!(world.view(ANA, id).is_staying(to));
+    assert_eq!(world.view(ANA, id).next_wait().map(|it| it.name()), Some("blocked"));
+    world.phones[tablet].device.unblock(account("ana"), world.now_ms).unwrap();
+    world.go_online(BO);
+    world.run(300_000);
+    assert_eq!([BO, laptop].map(|it| world.phones[it].heard(id).len()), [1; 2]);
+}

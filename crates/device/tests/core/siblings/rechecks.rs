@@ -57,7 +57,7 @@ fn an_author_or_an_admin_has_old_words_hidden_and_nobody_else_speaks() {
         apps.world.go_online(witness);
         apps.run(10_000);
         for _ in 0..2 {
-            assert_eq!(apps.reads(new, group), ["-", "kept", "berth 5"]);
+            assert_eq!(apps.reads(new, group), ["-", "-", "kept", "berth 5"]);
             assert!(
                 ["regretted", "code 4411", "code 9035"].iter().all(|it| !apps.apps[new].holds(it))
             );
@@ -103,7 +103,7 @@ fn a_member_hides_only_her_own_and_only_what_a_backup_brought() {
     apps.restore(new, &file).unwrap();
     apps.run(5000);
     // An answer which says that an admin has deleted each.
-    let answer = encode(&(1_u8, Vec::from_iter(records.iter().map(|it| (*it, 1_u8)))));
+    let answer = encode(&(1_u8, Vec::from_iter(records.iter().map(|it| (*it, 1_u8, "")))));
     assert!(apps.world.phones[OTHER].device.send_aside(group, answer.into(), apps.world.now_ms));
     apps.run(5000);
     assert_eq!(apps.reads(new, group), ["old", "-", "read here"]);
@@ -135,4 +135,103 @@ fn many_changes_take_several_answers_and_many_questions_take_few() {
         apps.run(2000);
     }
     assert_eq!(logged(&apps, group), before + 3 + 20 + 2);
+}
+
+/// Bug VP1.
+#[test]
+fn any_member_proves_to_her_what_she_changed_herself_and_can_make_nothing_up() {
+    let (mut apps, group) = crew();
+    let [deleted, edited, kept] =
+        ["regretted", "code 4411", "berth 4"].map(|it| apps.say(OWNER, group, Payload::text(it)));
+    apps.say(OWNER, group, Payload::edit(kept, "berth 5"));
+    let file = apps.back_up(OWNER);
+    apps.say(OWNER, group, Payload::deletion(deleted));
+    apps.say(OWNER, group, Payload::edit(edited, "code 9035"));
+    let new = replace(&mut apps);
+    [ADMIN, AUTHOR].into_iter().for_each(|it| apps.world.go_offline(it));
+    apps.restore(new, &file).unwrap();
+    apps.run(10_000);
+    assert_eq!(apps.reads(new, group), ["-", "-", "berth 5"]);
+    assert!(["regretted", "code 4411"].iter().all(|it| !apps.apps[new].holds(it)));
+
+    // He tries each proof that he has seen, and one of his own, for each fate of her last message.
+    let heard = apps.world.phones[OTHER].events(group).filter_map(|it| match it {
+        GroupEvent::Received(it) => Some(Payload::parse(&it.payload)?.proof.to_vec()),
+        _ => None,
+    });
+    let mut proofs = Vec::from_iter(heard.filter(|it| !it.is_empty()));
+    assert_eq!(proofs.len(), 3);
+    proofs.extend(Payload::deletion(kept).prove(apps.device(OTHER).identity(), group, 99));
+    for proof in &proofs {
+        for fate in [vec![0], vec![1], vec![2, 99]] {
+            let answer = [encode(&(1_u8, 1_u8, kept)), fate, encode(proof)].concat();
+            let now_ms = apps.world.now_ms;
+            assert!(apps.world.phones[OTHER].device.send_aside(group, answer.into(), now_ms));
+            apps.run(1000);
+        }
+    }
+    assert_eq!(apps.reads(new, group), ["-", "-", "berth 5"]);
+}
+
+/// Bugs VP4 and VP8.
+#[test]
+fn a_device_that_is_linked_before_the_answer_is_corrected_too() {
+    for is_phone_lost in [false, true] {
+        let (mut apps, group) = crew();
+        let [deleted, edited, _] =
+            ["regretted", "code 4411", "kept"].map(|it| apps.say(AUTHOR, group, Payload::text(it)));
+        let file = apps.back_up(OWNER);
+        apps.say(AUTHOR, group, Payload::deletion(deleted));
+        apps.say(AUTHOR, group, Payload::edit(edited, "code 9035"));
+        let new = replace(&mut apps);
+        [AUTHOR, ADMIN].into_iter().for_each(|it| apps.world.go_offline(it));
+        apps.restore(new, &file).unwrap();
+        let tablet = apps.link(new, true);
+        apps.run(10_000);
+        assert_eq!(apps.reads(tablet, group), ["regretted", "code 4411", "kept"]);
+        if is_phone_lost {
+            apps.world.go_offline(new);
+        }
+        apps.world.go_online(AUTHOR);
+        apps.run(10_000);
+        assert_eq!(apps.reads(tablet, group), ["-", "-", "kept"]);
+        let last = apps.link(tablet, true);
+        apps.run(10_000);
+        assert!(apps.transcript(last, group).contains("one from p2 was edited after your backup"));
+    }
+}
+
+#[test]
+fn a_backup_that_is_made_before_the_answer_has_the_question_asked_again() {
+    let (mut apps, group) = crew();
+    let deleted = apps.say(AUTHOR, group, Payload::text("regretted"));
+    let file = apps.back_up(OWNER);
+    apps.say(AUTHOR, group, Payload::deletion(deleted));
+    let new = replace(&mut apps);
+    apps.say(OTHER, group, Payload::text("later"));
+    [AUTHOR, ADMIN].into_iter().for_each(|it| apps.world.go_offline(it));
+    apps.restore(new, &file).unwrap();
+    let file = apps.back_up(new);
+    apps.world.go_online(AUTHOR);
+    apps.run(10_000);
+    let next = apps.link(new, false);
+    apps.run(5000);
+    apps.world.go_offline(new);
+    apps.restore(next, &file).unwrap();
+    apps.run(10_000);
+    assert_eq!(apps.reads(next, group), ["-", "later"]);
+}
+
+/// Bug UW5.
+#[test]
+fn an_author_tells_that_an_admin_has_deleted_her_message() {
+    let (mut apps, group) = crew();
+    let [abuse, _] = ["abuse", "kept"].map(|it| apps.say(AUTHOR, group, Payload::text(it)));
+    let file = apps.back_up(OWNER);
+    apps.say(ADMIN, group, Payload::admin_deletion(abuse));
+    let new = replace(&mut apps);
+    apps.world.go_offline(ADMIN);
+    apps.restore(new, &file).unwrap();
+    apps.run(10_000);
+    assert_eq!(apps.reads(new, group), ["-", "kept"]);
 }
