@@ -411,14 +411,12 @@ Each says whether a fix has been tried since `414cbc76`.
 - [KA23: After several restores, a cluster can wait until disks are emptied by hand](bugs/ka23-after-several-restores-a-cluster-can-wait-until-disks.md)
 - [KA24: After a power cut, a phone whose date is a day fast is refused until the operator answers](bugs/ka24-after-a-power-cut-a-phone-whose-date-is.md)
 - [KA25: A direct conversation whose only seated device is lost waits until that is revoked](bugs/ka25-a-direct-conversation-whose-only-seated-device-is-lost.md)
-- [VP9: A message that waits as `blocked` holds up a link](bugs/vp9-a-blocked-message-holds-up-a-link.md)
 - [KA27: No storm among 24,000 has drained](bugs/ka27-no-storm-among-24000-has-drained.md)
 - [KA28: A rolling upgrade has stalled sends for 5 s](bugs/ka28-a-rolling-upgrade-has-stalled-sends-for-5-s.md)
 - [KA29: A sleeping phone can miss a push if its relay fails, and pushes cover only 4,096 groups](bugs/ka29-a-sleeping-phone-can-miss-a-push-if-its.md)
 - [KA34: An unopened request names its carrier, so `decline --from` can pick the wrong one](bugs/ka34-an-unopened-request-names-its-carrier-so-decline-from.md)
 - [KA38, XF10: A member cannot delete her own message where only admins post](bugs/ka38-a-member-cannot-delete-her-own-message-where-only.md)
 - [KA5: A stolen phone can plant made-up history on its owner's other devices](bugs/ka5-a-phone-that-is-later-revoked-can-plant-made.md)
-- [VP1, VP2, VP3, VP4, VP8: A restored phone is not always corrected](bugs/vp1-a-restored-phone-is-not-always-corrected.md)
 - [KA6: Old images of the relays whose clocks went back too can start a second cluster](bugs/ka6-old-images-of-the-relays-whose-clocks-went-back.md)
 - [XE6: An edge whose link is full keeps its devices, and they wait for over a minute](bugs/xe6-an-edge-whose-link-is-full-keeps-its-devices.md)
 - [XK3: A device in use can expire while the cluster's time lags](bugs/xk3-a-device-in-use-can-expire-while-the-clusters.md)
@@ -431,7 +429,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XP34: At the peak, a morning fills the thread that applies the log](bugs/xp34-one-thread-fills-at-the-peak.md)
 - [YP3: Earlier messages arrive behind a reader that resumes](bugs/yp3-earlier-messages-arrive-behind-a-reader.md)
 - [YP4: A new phone is not seated once its invitation is 30 days stale](bugs/yp4-a-new-phone-is-not-seated-after-its-invitation-is-stale.md)
-- [YP6: A backup has no copies of files](bugs/yp6-a-backup-has-no-files.md)
 - [YF4: After a power cut, recovery codes wait for the operator](bugs/yf4-a-power-cut-stops-recovery-codes.md)
 - [YF5: A relay that is cut off keeps a revoked device's connection](bugs/yf5-a-relay-that-is-cut-off-keeps-a-revoked-device.md)
 - [YR2: A revocation whose signer the backup lacks stays lost](bugs/yr2-a-revocation-whose-signer-is-lost-stays-lost.md)
@@ -1528,3 +1525,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VP7: A repeat across the upgrade called a saved photo unsent](bugs/vp7-a-repeat-across-the-upgrade-calls-a-photo-unsent.md)
 - [XP3: Reads starved the log on the slowest voter](bugs/xp3-reads-starve-the-log-on-the-slowest-voter.md)
 - [TF1: A device could spin for ever when the relays' disks filled](bugs/tf1-a-device-spun-when-disks-were-full.md)
+- [VP9: A message that waited as `blocked` held up a link](bugs/vp9-a-blocked-message-holds-up-a-link.md)
+- [VP1, VP2, VP3, VP4, VP8, UW1, UW2, UW3, UW4, UW5: A restored phone was not always corrected](bugs/vp1-a-restored-phone-is-not-always-corrected.md)
+- [YP6: A backup had no copies of files](bugs/yp6-a-backup-has-no-files.md)
+- [TH1: A conversation's earlier groups were read in reverse](bugs/th1-earlier-generations-are-read-in-reverse.md)

@@ -1,19 +1,25 @@
-# A restored phone is not always corrected
+# A restored phone was not always corrected
 
-Bug: VP1, VP2, VP3, VP4, VP8
+Bug: VP1, VP2, VP3, VP4, VP8, UW1, UW2, UW3, UW4, UW5
 
-Found by: the independent test of the fix of [EH1](eh1-a-backup-brings-back-a-deleted-message.md).
+Found by: two independent tests of the fix of [EH1](eh1-a-backup-brings-back-a-deleted-message.md), which caused VP3, UW1 and UW4.
 
-Open: A restored backup keeps deleted or outdated words if they are its owner's own and no admin answers, if their author has changed phones, or if a device is linked meanwhile. A message that a notice has replaced does not show its later edits.
-
-| | How it shows | Cause |
+| | How it showed | Cause |
 |---|---|---|
-| VP1 | Her own deleted and edited messages come back, in a direct conversation or where she is the only admin | Only authors and admins answer, and her device was the lost one |
-| VP2 | An author who has changed phones does not answer for a deletion | One that came in a parcel has no date in the ledger |
-| VP3 | After the notice has replaced a message, a later edit of it is not shown until the backup is restored again. The notice is in no later backup | The edit finds no message. EH1's fix caused this |
-| VP4 | If a device is linked and shared with before the author connects, she does not answer until she next writes there | Not traced |
-| VP8 | That device keeps an edited message's old words | Only deletions are passed on, and a device that has not asked ignores answers |
+| VP1 | Her own deleted and edited messages came back, in a direct conversation or where she is the only admin | Only authors and admins answered, and her device was the lost one |
+| VP2 | An author who had changed phones did not answer for a deletion | One that came in a parcel had no date in the ledger |
+| UW2 | Nor did one whose storage limit had taken the message | An answer was made only from messages |
+| UW3 | Nor did anybody, for a change that 0.2.0 had read | It had no date either |
+| UW5 | An author did not tell that an admin had deleted her message | She looked only for her own deletions |
+| VP4 | If a device was linked before the author connected, she did not answer until she next wrote | An answer waited for the new member to be looked up, which is done only once something is queued |
+| VP3 | After the notice had replaced a message, a later edit was not shown. The notice was in no later backup | A notice is no message |
+| UW1 | A corrected caption took its file | The same |
+| VP8 | A linked device kept an edited message's old words | The same, so nothing was passed on. And a device that had not asked ignored answers |
+| UW4 | The bindings gave no event for a correction | It changed only positions that every reader had passed |
 
-**Fix.** None has been tried.
+**Fix.** [Three rules](../decisions/a-restored-phone-asks-its-groups.md#the-second-design): a message whose words are outdated stays a message, the ledger dates every change however it was learnt, and a change carries its device's proof.
+An aside no longer waits for lookups, a new device takes any answer, and each correction appends an entry that names its message.
 
-**Test.** `audit/bugs/device/vp1_vp2_vp3_a_restore_keeps_old_words.py` and `audit/bugs/device/vp4_vp8_a_link_after_a_restore_keeps_old_words.py`, expected to fail.
+**Cost.** An edit or a deletion is 90 bytes longer, on the wire and in each store.
+
+**Test.** Those of `siblings::rechecks`, and on both stores `an_outdated_message_travels_and_takes_later_changes`, `changes_that_came_in_a_parcel_keep_their_dates` and `an_author_tells_of_changes_to_what_the_limit_has_taken`. Each bug has its script in `audit/bugs/device`.

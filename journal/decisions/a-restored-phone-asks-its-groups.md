@@ -32,4 +32,26 @@ Every member learns that somebody has restored a backup, and which earlier recor
 
 ## Edits
 
-An answer never has words. We first meant to apply an empty edit, but that would travel in the next backup as the message's true words, and would keep a sibling's real copy out. So a notice takes the message's place, and the ledger keeps out every older copy. A newer one replaces the notice.
+An answer never has words. We first meant to apply an empty edit, but that would travel in the next backup as the message's true words, and would keep a sibling's real copy out. So a notice took the message's place, and the ledger kept out every older copy.
+
+## The second design
+
+Tests found [ten holes](../bugs/vp1-a-restored-phone-is-not-always-corrected.md) in that. They had three causes.
+
+**A notice is no message,** so edits, files, parcels and backups all passed it by. Now the message stays, marked as *outdated* with the record of the edit that it lacks, and apps show it as the same gap. Any edit from that record on gives it words again.
+
+**Only a change that was read as it came had a date.** A parcel now carries each deletion's. Where that is not known, the device's cursor is a bound, which costs at worst a needless answer. What 0.2.0 stored is dated by one pass over a group, at its first question.
+
+**Nobody could speak for the lost phone.** Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Take any member's word for the asker's own messages | The other party of a direct conversation could hide what she had written |
+| Mark them as doubtful on that word | The old gate code would still be shown |
+| Keep the MLS signature | It covers the edit's words, and the group's context |
+| A tag under a secret that the backup holds | Her other devices lack that secret |
+| **Each edit and deletion has its device's signature of the group, the message's record and its cursor** | |
+
+A phone knows every key that its account has had, so it can check that alone. Every member has the proof, so only about 16 devices of a group answer, by a lot that their ids draw.
+
+`598afa08` refuses a parcel with anything appended, and no device knows its sibling's release. So the messages that have dates, proofs or outdated words go twice: in full under a note that it passes over, and then in its own form.

@@ -44,4 +44,4 @@ Any sibling may ask, even one that the operator invited, so an answer holds reco
 ## What is left
 
 A device that is killed between storing an import and saving its orders does not pass that import on. Its sibling learns of those deletions at its next restore, gap or `devices share`.
-An answer tells of no edits. The ledger has a place for the fact of one, which [EH1](../bugs/eh1-a-backup-brings-back-a-deleted-message.md) will need.
+An answer tells of no edits. [The group's members do](a-restored-phone-asks-its-groups.md).

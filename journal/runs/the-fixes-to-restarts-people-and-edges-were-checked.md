@@ -24,8 +24,8 @@ The reader found the proofs of KA6, FD5 and N61 sound. YF4's does not cover link
 
 - A phone that was linked by one which the operator had revoked stays valid after a restore.
 - `hawser invite` exits with 0 for a code that has expired by the cluster's time.
-- On a linked device, `read @PERSON --new` once printed two generations in reverse order.
-- A restored phone's next backup loses an edit's notice, and a link does not carry a storage limit's gap.
+- On a linked device, `read @PERSON --new` once printed two generations in reverse order: [TH1](../bugs/th1-earlier-generations-are-read-in-reverse.md).
+- A restored phone's next backup lost an edit's notice ([VP3](../bugs/vp1-a-restored-phone-is-not-always-corrected.md)), and a link does not carry a storage limit's gap.
 - An account's first device that an earlier release set up cannot take a backup or history.
 - A device forgets revocations beyond 1,024. Members can flood edits, so that a new device omits the heaviest senders' earlier messages.
 - On a 10 kbit/s uplink, a `send` of 40 kB gives up with exit code 4.

@@ -1,5 +1,6 @@
 // A new phone gets the earlier messages, by a link or from a backup.
 
+import { randomBytes } from "node:crypto";
 import { readFileSync, writeFileSync } from "node:fs";
 import { expect } from "@playwright/test";
 import type { Harbor } from "./harbor";
@@ -191,6 +192,25 @@ async function restore(who: Phone, path: string, saying: string | RegExp) {
   await who.sees(saying);
   await who.tap("Done");
 }
+
+// Bug YP6.
+test("a backup holds the files that the phone has", async ({ harbor, phone }) => {
+  const { ada, eve } = await begin(harbor, await phone());
+  const [code, file] = [await harbor.invite("ada", undefined, "--recovery"), `${harbor.dir}/file`];
+  const plan = randomBytes(3 * 2 ** 20);
+  writeFileSync(`${harbor.dir}/plan.bin`, plan);
+  await eve(["attach", GROUP, `${harbor.dir}/plan.bin`]);
+  expect((await downloaded(ada, "Download plan.bin")).equals(plan)).toBe(true);
+  // The relays give a group's files to no device that has never had a seat there.
+  await eve(["remove", GROUP, "ada"]);
+  await backUp(ada, file, "Saved 1 message");
+
+  const next = await (await phone()).join(code);
+  await restore(next, file, "Restored 1 message.");
+  await next.page.reload();
+  await next.visit(GROUP);
+  expect((await downloaded(next, "Download plan.bin")).equals(plan)).toBe(true);
+});
 
 // Bugs XF1 and XF2.
 test("a backup brings back requests, ended chats and a group of one", async ({ harbor, phone }) => {

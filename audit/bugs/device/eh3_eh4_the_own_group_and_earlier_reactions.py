@@ -3,7 +3,12 @@
 Run from the repository's root: python3 eh3_eh4_the_own_group_and_earlier_reactions.py BIN_DIR [CASE...]
 """
 
+import os
+from pathlib import Path
+
 from kit import Phone, expect, main
+from shared.people import invite
+from xd_kit import link
 
 
 def linked(make):
@@ -36,4 +41,15 @@ def earlier_reactions(make):
     expect("EH4", "so is its time", new == old, new)
 
 
-main(own_group, earlier_reactions)
+def from_the_last_release(make):
+    world = make(["east"]).start()
+    (ben,), ana = world.enrol("ben"), Phone(world, "ana")
+    ana.command[0] = Path(os.environ["HAWSER_LAST"]) / "hawser"
+    group = ana.enrol(invite(world, "ana")).create("quay", ben)
+    ben.must("react", group, ana.say(group, "Berth 4")[0]["record"], "+")
+    laptop = link(ana, "laptop")
+    old, new = ([it["sender"] for it in phone.read(group) if it["kind"] == "reaction"] for phone in (ana, laptop))
+    expect("EH4", "a reaction that 0.2.0 has passed on has its account and device", new == old, new)
+
+
+main(own_group, earlier_reactions, from_the_last_release)
