@@ -92,11 +92,15 @@ struct Link {
     answered: Option<(u64, u64)>,
     /// Whether another relay named this one.
     is_referred: bool,
+    /// If the device has no need to move, how long the handshake may take for that to be a gain.
+    patience_ms: Option<u64>,
 }
 
 impl Link {
-    fn dial_expires_ms(&self) -> u64 {
-        self.dialled_ms + if self.answered.is_some() { ANSWERED_DIAL_MS } else { DIAL_MS }
+    /// A device that has begun to search needs whatever relay it can get.
+    fn dial_expires_ms(&self, is_searching: bool) -> u64 {
+        let most_ms = if self.answered.is_some() { ANSWERED_DIAL_MS } else { DIAL_MS };
+        self.dialled_ms + self.patience_ms.filter(|_| !is_searching).unwrap_or(most_ms).min(most_ms)
     }
 }
 
@@ -419,7 +423,8 @@ impl Connection {
     }
 
     pub(crate) fn deadline(&self) -> Option<u64> {
-        let oldest_dial = self.dials.iter().map(Link::dial_expires_ms).min();
+        let oldest_dial =
+            self.dials.iter().map(|it| it.dial_expires_ms(self.search.is_some())).min();
         [self.keepalive_ms(), self.hedge_ms(), self.next_dial_ms(), self.homing_ms, oldest_dial]
             .into_iter()
             .chain([self.edge_dropped_ms(), self.uplink_ping_ms()])
@@ -430,7 +435,9 @@ impl Connection {
     /// Does whatever is due.
     pub(crate) fn tend(&mut self, rng: &mut DeviceRng, now_ms: u64) {
         let due = |deadline: Option<u64>| deadline.is_some_and(|time_ms| time_ms <= now_ms);
-        while let Some(dial) = self.dials.iter().find(|dial| dial.dial_expires_ms() <= now_ms) {
+        while let Some(dial) =
+            self.dials.iter().find(|it| it.dial_expires_ms(self.search.is_some()) <= now_ms)
+        {
             self.abandon(dial.id, 0, rng, now_ms);
         }
         if due(self.keepalive_ms()) {
@@ -472,6 +479,9 @@ impl Connection {
             };
             let relay = self.choose(self.free_relays().filter(better), rng, now_ms);
             self.dial(relay.map(Target::from), now_ms);
+            if relay.is_some() && !moving {
+                self.limit_patience(0);
+            }
         }
     }
 
@@ -578,8 +588,15 @@ impl Connection {
         self.links_made = self.links_made.wrapping_add(1);
         let (relay, server) = (to.via, to.server(&self.federation.relays).clone());
         self.actions.push_back(Action::Dial { link, relay, to: server });
-        let (answered, is_referred) = (None, false);
-        self.dials.push(Link { id: link, to, dialled_ms: now_ms, answered, is_referred });
+        let (answered, is_referred, patience_ms) = (None, false, None);
+        self.dials.push(Link {
+            id: link,
+            to,
+            dialled_ms: now_ms,
+            answered,
+            is_referred,
+            patience_ms,
+        });
     }
 
     fn close_dials(&mut self) {

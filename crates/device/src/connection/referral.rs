@@ -16,6 +16,9 @@ use crate::base::rng::DeviceRng;
 const REFERRAL_MS: u64 = 10_000;
 /// A move holds up a user who is waiting by about this long.
 const MOVE_COST_MS: u32 = 400;
+/// A handshake for a move may take this long, which allows for a lost packet, and so many of the round
+/// trips that the device has now.
+const PATIENCE: (u64, u64) = (2000, 4);
 /// The mean time that a device stays on edges before it goes back to a relay.
 const EDGE_STAY_MS: u64 = 1_800_000;
 /// If it has not moved this long after that, it drops the edge, which may be calling off its dials.
@@ -64,6 +67,7 @@ impl Connection {
     /// Any other dials it now, unless its user is waiting and would lose by the move.
     pub(crate) fn referred(&mut self, link: LinkId, referral: Referral, now_ms: u64) {
         let is_worthwhile = !self.keepalive.is_urgent() || referral.gain_ms >= MOVE_COST_MS;
+        let gain_ms = referral.gain_ms;
         let Some(to) = self.target(link, referral, now_ms) else { return };
         if let Some(search) = &mut self.search {
             // A relay that turns the device away to an edge has vouched for that one afresh.
@@ -76,6 +80,18 @@ impl Connection {
         if is_worthwhile && is_free && current.is_some_and(|it| it.to != to) {
             self.referrals.staying_until_ms = now_ms + REFERRAL_MS;
             self.dial_referred(to, now_ms);
+            self.limit_patience(gain_ms);
+        }
+    }
+
+    /// The latest dial is for a move that should gain this much. A relay may not know how slow it is to
+    /// reach, so the device stays if the handshake shows that. Edges are dialled and left for other reasons too.
+    pub(super) fn limit_patience(&mut self, gain_ms: u32) {
+        let round_trip_ms = self.round_trip_ms().max(self.keepalive.round_trip_ms());
+        let patience_ms = PATIENCE.0 + PATIENCE.1 * (round_trip_ms + u64::from(gain_ms));
+        let is_on_relay = self.own_relay().is_some();
+        if let Some(dial) = self.dials.last_mut().filter(|it| is_on_relay && it.to.edge.is_none()) {
+            dial.patience_ms = Some(patience_ms);
         }
     }
 

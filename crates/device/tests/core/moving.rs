@@ -56,3 +56,32 @@ fn a_silent_node_that_had_said_it_was_busy_is_left_within_twice_that_time() {
     });
     assert!(worst_ms <= 2 * 1024 + 300);
 }
+
+/// Bug N590. One relay of forty took ten seconds to greet, and the others kept sending it devices.
+#[test]
+fn a_device_keeps_a_good_link_if_the_relay_that_it_is_referred_to_is_slow_to_greet() {
+    let (mut world, group) = pair(1, 0);
+    let first = world.phones[0].device.relay().unwrap();
+    world.set_health((first + 1) % 3, Health::Busy(4000));
+    world.refer(0, (first + 1) % 3);
+    world.run(4500);
+    assert!(wait_ms(&mut world, group) <= 40);
+    assert_eq!((world.phones[0].device.relay(), world.sockets(0)), (Some(first), 1));
+}
+
+/// Bug N590.
+#[test]
+fn a_device_stays_abroad_while_its_own_region_is_slow_to_greet_and_returns_afterwards() {
+    let (mut world, group) = pair(1, 0);
+    strike_region(&mut world, 0, Health::Dead);
+    wait_ms(&mut world, group);
+    strike_region(&mut world, 0, Health::Busy(4000));
+    let refuge = world.phones[0].device.relay();
+    for _ in 0..100 {
+        world.run(1000);
+        assert_eq!(world.phones[0].device.relay(), refuge);
+    }
+    strike_region(&mut world, 0, Health::Up);
+    world.run(60_000);
+    assert!(world.phones[0].device.relay() < Some(3));
+}
