@@ -1,7 +1,7 @@
 //! Delay-based congestion control, in the manner of LEDBAT (RFC 6817).
 //!
-//! The signal is the queueing delay of the node's heartbeats. There is no limit until a queue
-//! stands. From then on the limit grows while the delay is below a target, and shrinks in proportion
+//! The signal is the queueing delay of the node's heartbeats, or of its writes to devices.
+//! There is no limit until a queue stands. From then on the limit grows while the delay is below a target, and shrinks in proportion
 //! to any excess. So the *mean* delay settles at the target, and one late heartbeat costs little.
 //!
 //! A starved processor or a longer route delays heartbeats too. So once records wait long, only the
@@ -16,6 +16,7 @@ use super::ceiling::{Ceiling, Retransmissions};
 /// The mean delays to aim at. They leave room for the log's own bursts.
 const EGRESS_TARGET: Duration = Duration::from_millis(6);
 const REGIONAL_TARGET: Duration = Duration::from_millis(50);
+const DEVICE_TARGET: Duration = Duration::from_millis(150);
 /// How often the limit is reconsidered, which is as often as heartbeats are sent.
 const REVIEW: Duration = Duration::from_millis(100);
 /// Delay alone leaves each connection this many writes a second, and the node that many.
@@ -58,6 +59,8 @@ pub struct Signals {
     pub egress_delay: Duration,
     /// That of round trips inside its region, which carry most of the log.
     pub regional_delay: Duration,
+    /// That of [round trips to devices](super::DeviceDelay).
+    pub device_delay: Duration,
     /// The node is out of touch with its peers, so that delay is unknown.
     pub is_stalled: bool,
     /// All that the gateways' budgets have ever spent.
@@ -148,10 +151,11 @@ impl Controller {
         self.last = Some((now, signals.spent));
         let rate = (signals.spent - before) as f64 / (now - then).as_secs_f64();
         self.rate += (rate - self.rate) * if rate > self.rate { 0.5 } else { 0.1 };
-        let delay = f64::max(
+        let peers_delay = f64::max(
             signals.egress_delay.div_duration_f64(EGRESS_TARGET),
             signals.regional_delay.div_duration_f64(REGIONAL_TARGET),
         );
+        let delay = peers_delay.max(signals.device_delay.div_duration_f64(DEVICE_TARGET));
         let has_queue = delay > 1.0;
         let (floor, overflow_floor) = signals.floors();
         let counters = (has_queue || self.rate > floor).then(read_counters);
@@ -169,7 +173,8 @@ impl Controller {
         let is_standing = self.queued >= STANDING;
         self.clear = if is_standing { 0 } else { self.clear.saturating_add(1) };
         self.empty = if delay <= EMPTY.1 { self.empty.saturating_add(1) } else { 0 };
-        let loss = readings.filter(|_| is_standing).map_or(0.0, overflow);
+        // Late acknowledgements have segments sent again that were never lost.
+        let loss = readings.filter(|_| is_standing && peers_delay > 1.0).map_or(0.0, overflow);
 
         let demand = self.rate.max(floor);
         let lag = std::mem::take(&mut self.lag);
@@ -506,6 +511,34 @@ mod tests {
             waits_s.sort_by(f64::total_cmp);
             let [usual_s, worst_s] = [waits_s[2700], waits_s[2970]];
             assert!(usual_s < most_s && worst_s < 0.6, "{capacity}: {usual_s}, {worst_s}");
+        }
+    }
+
+    /// Bug N590. Heartbeats show nothing, and the devices' delay is known only once it has passed.
+    #[test]
+    fn a_way_in_that_only_devices_find_full_is_relieved_without_going_under_the_floor() {
+        for capacity in [14_000.0, 25_000.0, 40_000.0] {
+            let (mut controller, start) = (Controller::default(), Instant::now());
+            let (mut limit, mut tcp, mut queued) = (f64::INFINITY, PacketCounters::default(), 0.0);
+            let (mut waits_s, mut least) = (Vec::<f64>::new(), f64::INFINITY);
+            for review in 0..1200 {
+                let rate = limit.min(60_000.0);
+                queued = f64::max(queued + (rate - capacity) / 10.0, 0.0).min(5.0 * capacity);
+                waits_s.push(queued / capacity);
+                tcp.sent += rate as u64 / 10;
+                tcp.retransmitted += if queued > 0.2 * capacity { rate as u64 / 60 } else { 0 };
+                let known_s = waits_s[waits_s.len().saturating_sub(8)];
+                let device_delay = Duration::from_secs_f64(f64::max(known_s - 0.2, 0.0));
+                let (spent, connections) = (tcp.sent, 15_000);
+                let signals = Signals { device_delay, spent, connections, ..<_>::default() };
+                let found = controller.review(start + REVIEW * review, signals, || tcp);
+                limit = found.unwrap_or(f64::INFINITY);
+                least = least.min(limit);
+            }
+            let worst_s = waits_s[300..].iter().copied().fold(0.0, f64::max);
+            let carried = tcp.sent as f64 / 120.0 / capacity;
+            assert!(worst_s < 2.0 && carried > 0.7, "{capacity}: {worst_s}, {carried}");
+            assert!(least >= FLOOR.1, "{capacity}: {least}");
         }
     }
 

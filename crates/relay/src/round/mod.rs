@@ -69,6 +69,8 @@ pub struct GatewayLoad {
     pub usual_lag: Duration,
     /// The longest that a record has waited in any of them since the last round.
     pub worst_lag: Duration,
+    /// The [queueing delay to devices](crate::flow::DeviceDelay) that they all see.
+    pub device_delay: Duration,
     /// Whether one has stopped running. It would still be given its share of new devices.
     pub is_any_stuck: bool,
 }
@@ -147,7 +149,8 @@ impl Round {
         backpressure: &Backpressure,
         machine: &mut impl Machine,
     ) {
-        let GatewayLoad { connections, room, spent, worst_lag, is_any_stuck, .. } = load;
+        let GatewayLoad { connections, room, spent, worst_lag, device_delay, is_any_stuck, .. } =
+            load;
         let egress_delay = node.cluster().egress_delay();
         node.set_link_shared(self.controller.is_busy());
         let is_stalled = node.cluster().stall().is_some();
@@ -156,6 +159,7 @@ impl Round {
             is_stalled,
             egress_delay,
             regional_delay,
+            device_delay,
             spent,
             connections,
             quic_connections: load.quic_connections,
@@ -165,7 +169,8 @@ impl Round {
         backpressure.set_write_limit(limit);
         backpressure.set_log_delay(node.cluster().log_delay(), node.log_bytes(), now);
         if let Some(room) = room {
-            let delay = node.cluster().log_lag() + self.backlog.wait + worst_lag + egress_delay;
+            let link_delay = egress_delay.max(device_delay);
+            let delay = node.cluster().log_lag() + self.backlog.wait + worst_lag + link_delay;
             let limit = if is_any_stuck { 0 } else { connections + room };
             node.handle_load(Load { devices: connections, limit, delay });
         }

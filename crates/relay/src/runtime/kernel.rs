@@ -1,10 +1,11 @@
-//! What Linux says of the machine's packets, and of its sleep. On other systems every figure is zero.
+//! What Linux says of the machine's packets, its connections and its sleep. On other systems every figure is zero.
 
 use std::collections::BTreeMap;
+use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
 use super::qdiscs;
-use crate::flow::PacketCounters;
+use crate::flow::{PacketCounters, TcpProgress};
 
 /// An interface that has sent no more than one in this many of the packets carries few of the relay's.
 const LEAST_SHARE: u64 = 10;
@@ -20,6 +21,33 @@ pub(super) fn suspended() -> Duration {
 #[cfg(not(target_os = "linux"))]
 pub(super) fn suspended() -> Duration {
     Duration::ZERO
+}
+
+/// See `TCP_INFO` in tcp(7). `None` before Linux 4.19, which does not count the bytes sent.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "neither rustix nor socket2 offers TCP_INFO")]
+pub(super) fn tcp_progress(socket: BorrowedFd<'_>) -> Option<TcpProgress> {
+    let socket = std::os::fd::AsRawFd::as_raw_fd(&socket);
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: the structure has only integers, and the kernel writes at most `length` bytes of it.
+    let (info, code) = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let place = (&raw mut info).cast();
+        let code = libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut length);
+        (info, code)
+    };
+    (code == 0 && info.tcpi_bytes_sent > 0).then(|| TcpProgress {
+        written_bytes: info.tcpi_bytes_sent.saturating_sub(info.tcpi_bytes_retrans)
+            + u64::from(info.tcpi_notsent_bytes),
+        acknowledged_bytes: info.tcpi_bytes_acked,
+        least_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
+        silence: Duration::from_millis(info.tcpi_last_ack_recv.into()),
+    })
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(super) fn tcp_progress(_: BorrowedFd<'_>) -> Option<TcpProgress> {
+    None
 }
 
 /// The counters of TCP. [`Drops`] has the other one.

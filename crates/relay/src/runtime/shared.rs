@@ -89,6 +89,8 @@ pub(super) struct GatewayPost {
     lag_us: AtomicU64,
     /// The longest that a record has waited there, for its budget too, since the node looked.
     pub(super) worst_lag_us: AtomicU64,
+    /// Its latest [`DeviceDelay`](crate::flow::DeviceDelay).
+    pub(super) device_delay_us: AtomicU64,
     /// When its latest round began.
     round_began: Mutex<Option<Instant>>,
     figures: Mutex<Figures>,
@@ -124,6 +126,7 @@ impl Shared {
             overloaded: false.into(),
             lag_us: 0.into(),
             worst_lag_us: 0.into(),
+            device_delay_us: 0.into(),
             round_began: Mutex::default(),
             figures: Mutex::default(),
         };
@@ -185,7 +188,7 @@ impl Shared {
 
     /// What the gateways are carrying. Their worst lag starts afresh with each call.
     pub(super) fn take_load(&self) -> GatewayLoad {
-        let mut load = GatewayLoad::default();
+        let mut load = GatewayLoad { device_delay: self.device_delay(), ..GatewayLoad::default() };
         for post in &self.gateways {
             let usual_lag = Duration::from_micros(post.lag_us.load(Ordering::Relaxed));
             let worst_lag = Duration::from_micros(post.worst_lag_us.swap(0, Ordering::Relaxed));
@@ -199,6 +202,12 @@ impl Shared {
             load.is_any_stuck |= silence > TIMEOUT;
         }
         load
+    }
+
+    /// The queueing delay to devices that every gateway sees. They share the link.
+    pub(super) fn device_delay(&self) -> Duration {
+        let delays_us = self.gateways.iter().map(|it| it.device_delay_us.load(Ordering::Relaxed));
+        Duration::from_micros(delays_us.min().unwrap_or(0))
     }
 
     /// Whether a gateway's thread or the history's has stopped running.

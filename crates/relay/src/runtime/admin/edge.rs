@@ -40,6 +40,7 @@ impl EdgeReport {
             certificate_expires_s,
             web_certificate,
             write_limit,
+            device_delay: shared.device_delay(),
             machine,
         }
     }

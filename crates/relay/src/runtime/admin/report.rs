@@ -35,6 +35,7 @@ pub(super) struct Report {
     pub(super) regional_delay: Duration,
     pub(super) peer_traffic: PeerTraffic,
     pub(super) write_limit: Option<f64>,
+    pub(super) device_delay: Duration,
 }
 
 /// All that an edge can say of itself, at one instant.
@@ -46,6 +47,7 @@ pub(super) struct EdgeReport {
     pub(super) certificate_expires_s: u64,
     pub(super) web_certificate: Option<crate::admin::WebCertificate>,
     pub(super) write_limit: Option<f64>,
+    pub(super) device_delay: Duration,
     pub(super) machine: Machine,
 }
 
@@ -217,6 +219,7 @@ impl Report {
             regional_delay: inside.regional_delay,
             peer_traffic,
             write_limit,
+            device_delay: shared.device_delay(),
         })
     }
 }

@@ -8,6 +8,7 @@ use hawser_sequencer::Now;
 use super::quic::{Quic, Write};
 use super::site::Site;
 use super::tcp::Tcp;
+use crate::flow::TcpProgress;
 use crate::gateway::Gateway;
 use crate::link::SessionId;
 
@@ -91,6 +92,14 @@ impl Connection {
         match &self.transport {
             Transport::Tcp(tcp) => tcp.is_blocked(),
             Transport::Quic(quic) => quic.is_blocked(),
+        }
+    }
+
+    /// `None` over QUIC, whose devices put off their acknowledgements for too long to show a queue.
+    pub(super) fn tcp_progress(&self) -> Option<TcpProgress> {
+        match &self.transport {
+            Transport::Tcp(tcp) => tcp.progress(),
+            Transport::Quic(_) => None,
         }
     }
 

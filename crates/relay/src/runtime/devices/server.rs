@@ -25,7 +25,7 @@ use super::quic::{Quic, Write};
 use super::site::Site;
 use super::tcp::Tcp;
 use super::unread::{Intake, Unread};
-use crate::flow::{Budget, Class, HistoryCredit, LIMITED_BOUND_MS, Lag};
+use crate::flow::{Budget, Class, DeviceDelay, HistoryCredit, LIMITED_BOUND_MS, Lag, TcpProgress};
 use crate::gateway::{Gateway, Lane, Resource};
 use crate::latency::Stage;
 use crate::link::{Command, SessionId};
@@ -70,6 +70,7 @@ pub(in crate::runtime) struct Server {
     budget: Budget,
     history_credit: HistoryCredit,
     lag: Lag,
+    device_delay: DeviceDelay<SessionId>,
     /// By the session's slot, which is also the socket's token.
     slots: Vec<Option<Box<Slot>>>,
     unread: Unread,
@@ -113,6 +114,7 @@ impl Server {
             budget: Budget::default(),
             history_credit: HistoryCredit::default(),
             lag: Lag::default(),
+            device_delay: DeviceDelay::default(),
             slots,
             unread,
             arrivals: VecDeque::new(),
@@ -214,6 +216,7 @@ impl Server {
         }
         if self.gateway.deadline() <= now.instant {
             self.gateway.handle_timeout(now).into_iter().for_each(|id| self.close(id.slot()));
+            post.device_delay_us.store(self.review_device_delay().as_micros() as u64, Relaxed);
             self.figures.queued = self.arrivals.len() as u64;
             self.figures.quic = self.udp.counts();
             post.set_figures(Figures { gateway: self.gateway.stats(), ..self.figures });
@@ -224,6 +227,11 @@ impl Server {
         for (open, closed) in post.open.iter().zip(std::mem::take(&mut self.closed)) {
             open.fetch_sub(closed, Relaxed);
         }
+    }
+
+    fn review_device_delay(&mut self) -> Duration {
+        let sockets = self.gateway.occupancy()[Resource::Sockets as usize].proven;
+        self.device_delay.review(Instant::now(), sockets, |id| tcp_progress(&self.slots, id))
     }
 
     /// Waits for work. If that has been coming quickly it first rests, to be woken less often.
@@ -505,6 +513,10 @@ impl Server {
                 }
                 self.figures.writes[class as usize] += 1;
                 self.flush(now, id.slot());
+                if lane == Lane::Live && self.device_delay.is_drawn(id.slot()) {
+                    let progress = tcp_progress(&self.slots, id);
+                    progress.inspect(|it| self.device_delay.wrote(Instant::now(), id, *it));
+                }
                 writes += 1;
                 if writes.is_multiple_of(WRITES_UNHEARD) {
                     self.udp.receive();
@@ -543,6 +555,11 @@ impl Server {
 fn connection(slots: &mut [Option<Box<Slot>>], id: SessionId) -> Option<&mut Connection> {
     let connection = &mut slots[id.slot()].as_deref_mut()?.connection;
     (connection.id == id).then_some(connection)
+}
+
+fn tcp_progress(slots: &[Option<Box<Slot>>], id: SessionId) -> Option<TcpProgress> {
+    let connection = &slots[id.slot()].as_deref()?.connection;
+    (connection.id == id).then(|| connection.tcp_progress())?
 }
 
 fn class_of(lane: Lane) -> Class {

@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::Shutdown;
+use std::os::fd::AsFd;
 
 use bytes::Bytes;
 use hawser_sequencer::Now;
@@ -12,8 +13,10 @@ use super::channel::Channel;
 use super::site::Site;
 use super::upgrade::{self, Verdict};
 use super::websocket::{self, Framing, Received};
+use crate::flow::TcpProgress;
 use crate::gateway::Gateway;
 use crate::link::SessionId;
+use crate::runtime::kernel;
 
 /// How much of a file is sealed at a time, and so the most that a slow reader makes us hold.
 const SLICE_BYTES: usize = 16 << 10;
@@ -88,6 +91,10 @@ impl Tcp {
     /// Whether the last flush left something unwritten.
     pub(super) fn is_blocked(&self) -> bool {
         self.channel.wants_write()
+    }
+
+    pub(super) fn progress(&self) -> Option<TcpProgress> {
+        kernel::tcp_progress(self.socket.as_fd())
     }
 
     /// Whether fragments may be added now.

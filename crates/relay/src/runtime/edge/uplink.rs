@@ -262,6 +262,7 @@ impl Thread {
         let signals = Signals {
             regional_delay: delay,
             egress_delay: Duration::ZERO,
+            device_delay: load.device_delay,
             is_stalled: !is_serving,
             spent: load.spent,
             connections: load.connections,
@@ -271,7 +272,7 @@ impl Thread {
         let limit = self.controller.review(now, signals, || self.host.packet_counters());
         self.shared.backpressure.set_write_limit(limit);
 
-        let (devices, lag) = (load.connections, load.worst_lag + delay);
+        let (devices, lag) = (load.connections, load.worst_lag + delay + load.device_delay);
         let room = if load.is_any_stuck { 0 } else { self.places.room(&self.shared) };
         self.uplink.handle_load(Load { devices, limit: devices + room, delay: lag });
         let is_draining = self.uplink.is_draining();
