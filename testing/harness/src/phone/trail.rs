@@ -11,7 +11,8 @@ use hawser_workload::DeviceId;
 
 use super::surroundings::Surroundings;
 
-const STEPS: usize = 48;
+/// A long drain must not push out those of the run's slowest send.
+const STEPS: usize = 256;
 /// A phone that has been connecting or catching up for less time than this is not yet named for it.
 const GRACE: Duration = Duration::from_secs(5);
 
