@@ -8,6 +8,7 @@ mod handover;
 mod idle_interval;
 pub(crate) mod isolation;
 mod keepalive;
+mod link;
 mod referral;
 mod restart;
 mod route;
@@ -30,6 +31,8 @@ use crate::base::rng::DeviceRng;
 use handover::Handovers;
 use keepalive::Keepalive;
 pub(crate) use keepalive::Wait;
+use link::Link;
+pub use link::LinkId;
 use referral::Referrals;
 use route::{Routes, Target};
 use search::{Conditions, Search};
@@ -37,10 +40,8 @@ use stall::Stall;
 use standby::Standby;
 use uplink::Uplink;
 
-const DIAL_MS: u64 = 15_000;
-/// A dial whose relay has shown that it is running gets this long in all. No other races it for about
-/// so long while the user waits, or so long otherwise. That doubles for each other such dial.
-const ANSWERED_DIAL_MS: u64 = 120_000;
+/// No other dial races one whose relay has shown that it is running for about so long while the user waits,
+/// or so long otherwise. That doubles for each other such dial.
 const ANSWERED_HEAD_START_MS: [u64; 2] = [3000, 24_000];
 /// The devices of a relay that has died come back over this span, unless they are in a hurry.
 const SCATTER_MS: u64 = 500;
@@ -52,10 +53,6 @@ const SENT_ABROAD_MS: u64 = 300_000;
 const MOVE_MS: u64 = 1000;
 /// Requests are packed into a frame until it is this large.
 const FRAME_BYTES: usize = 64 << 10;
-
-/// Names one attempt to connect, and the connection that it becomes. Never reused by a device.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct LinkId(pub u32);
 
 /// Something for the driver to do on the network. Several links may be open at once.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -81,27 +78,6 @@ pub enum Action {
         /// Which.
         link: LinkId,
     },
-}
-
-#[derive(Debug)]
-struct Link {
-    id: LinkId,
-    to: Target,
-    dialled_ms: u64,
-    /// When the relay first sent any of its handshake, and a jitter in thousandths.
-    answered: Option<(u64, u64)>,
-    /// Whether another relay named this one.
-    is_referred: bool,
-    /// If the device has no need to move, how long the handshake may take for that to be a gain.
-    patience_ms: Option<u64>,
-}
-
-impl Link {
-    /// A device that has begun to search needs whatever relay it can get.
-    fn dial_expires_ms(&self, is_searching: bool) -> u64 {
-        let most_ms = if self.answered.is_some() { ANSWERED_DIAL_MS } else { DIAL_MS };
-        self.dialled_ms + self.patience_ms.filter(|_| !is_searching).unwrap_or(most_ms).min(most_ms)
-    }
 }
 
 #[derive(Debug)]
