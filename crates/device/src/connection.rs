@@ -8,6 +8,7 @@ mod handover;
 mod idle_interval;
 pub(crate) mod isolation;
 mod keepalive;
+mod link;
 mod referral;
 mod restart;
 mod route;
@@ -30,6 +31,8 @@ use crate::base::rng::DeviceRng;
 use handover::Handovers;
 use keepalive::Keepalive;
 pub(crate) use keepalive::Wait;
+use link::Link;
+pub use link::LinkId;
 use referral::Referrals;
 use route::{Routes, Target};
 use search::{Conditions, Search};
@@ -37,10 +40,8 @@ use stall::Stall;
 use standby::Standby;
 use uplink::Uplink;
 
-const DIAL_MS: u64 = 15_000;
-/// A dial whose relay has shown that it is running gets this long in all. No other races it for about
-/// so long while the user waits, or so long otherwise. That doubles for each other such dial.
-const ANSWERED_DIAL_MS: u64 = 120_000;
+/// No other dial races one whose relay has shown that it is running for about so long while the user waits,
+/// or so long otherwise. That doubles for each other such dial.
 const ANSWERED_HEAD_START_MS: [u64; 2] = [3000, 24_000];
 /// The devices of a relay that has died come back over this span, unless they are in a hurry.
 const SCATTER_MS: u64 = 500;
@@ -52,10 +53,6 @@ const SENT_ABROAD_MS: u64 = 300_000;
 const MOVE_MS: u64 = 1000;
 /// Requests are packed into a frame until it is this large.
 const FRAME_BYTES: usize = 64 << 10;
-
-/// Names one attempt to connect, and the connection that it becomes. Never reused by a device.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct LinkId(pub u32);
 
 /// Something for the driver to do on the network. Several links may be open at once.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -81,23 +78,6 @@ pub enum Action {
         /// Which.
         link: LinkId,
     },
-}
-
-#[derive(Debug)]
-struct Link {
-    id: LinkId,
-    to: Target,
-    dialled_ms: u64,
-    /// When the relay first sent any of its handshake, and a jitter in thousandths.
-    answered: Option<(u64, u64)>,
-    /// Whether another relay named this one.
-    is_referred: bool,
-}
-
-impl Link {
-    fn dial_expires_ms(&self) -> u64 {
-        self.dialled_ms + if self.answered.is_some() { ANSWERED_DIAL_MS } else { DIAL_MS }
-    }
 }
 
 #[derive(Debug)]
@@ -419,7 +399,8 @@ impl Connection {
     }
 
     pub(crate) fn deadline(&self) -> Option<u64> {
-        let oldest_dial = self.dials.iter().map(Link::dial_expires_ms).min();
+        let oldest_dial =
+            self.dials.iter().map(|it| it.dial_expires_ms(self.search.is_some())).min();
         [self.keepalive_ms(), self.hedge_ms(), self.next_dial_ms(), self.homing_ms, oldest_dial]
             .into_iter()
             .chain([self.edge_dropped_ms(), self.uplink_ping_ms()])
@@ -430,7 +411,9 @@ impl Connection {
     /// Does whatever is due.
     pub(crate) fn tend(&mut self, rng: &mut DeviceRng, now_ms: u64) {
         let due = |deadline: Option<u64>| deadline.is_some_and(|time_ms| time_ms <= now_ms);
-        while let Some(dial) = self.dials.iter().find(|dial| dial.dial_expires_ms() <= now_ms) {
+        while let Some(dial) =
+            self.dials.iter().find(|it| it.dial_expires_ms(self.search.is_some()) <= now_ms)
+        {
             self.abandon(dial.id, 0, rng, now_ms);
         }
         if due(self.keepalive_ms()) {
@@ -472,6 +455,9 @@ impl Connection {
             };
             let relay = self.choose(self.free_relays().filter(better), rng, now_ms);
             self.dial(relay.map(Target::from), now_ms);
+            if relay.is_some() && !moving {
+                self.limit_patience(0);
+            }
         }
     }
 
@@ -578,8 +564,15 @@ impl Connection {
         self.links_made = self.links_made.wrapping_add(1);
         let (relay, server) = (to.via, to.server(&self.federation.relays).clone());
         self.actions.push_back(Action::Dial { link, relay, to: server });
-        let (answered, is_referred) = (None, false);
-        self.dials.push(Link { id: link, to, dialled_ms: now_ms, answered, is_referred });
+        let (answered, is_referred, patience_ms) = (None, false, None);
+        self.dials.push(Link {
+            id: link,
+            to,
+            dialled_ms: now_ms,
+            answered,
+            is_referred,
+            patience_ms,
+        });
     }
 
     fn close_dials(&mut self) {

@@ -3,6 +3,9 @@
 //! An account, all its devices and every handle that looks like its own are in one shard, so one
 //! log orders every change to them, and no rule here depends on another shard.
 
+mod bars;
+mod renewals;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -17,6 +20,8 @@ use hawser_protocol::wire::{
 use hawser_protocol::{Account, AccountId, Denial, DeviceId, InvitationState, ListedDevice};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+pub(super) use self::bars::Bars;
+pub(super) use self::renewals::KeptRenewals;
 use super::device::Device;
 use super::handle_key::HandleKey;
 use crate::ending_mark::EndingMark;
@@ -45,6 +50,11 @@ pub(crate) struct Directory {
     /// kept out of the way of a lookup by handle.
     #[serde(skip)]
     name_index: PagedMap<(Arc<str>, AccountId), ()>,
+    /// These two are new in format 16.
+    #[serde(skip)]
+    pub(super) bars: Bars,
+    #[serde(skip)]
+    pub(super) renewals: KeptRenewals,
 }
 
 impl Serialize for Directory {
@@ -159,6 +169,9 @@ impl Directory {
 
     /// The evidence that a device has ended, without replaying its list.
     pub(super) fn revocation(&self, id: DeviceId) -> Option<Revocation> {
+        if let Some(bar) = self.bar_of(id) {
+            return bar.amendment.is_some().then_some(bar);
+        }
         let device = self.device(id).filter(|device| device.ended.is_some())?;
         let entry = self.entries(device.account).get(device.ended_at as usize)?;
         Revocation::from_entry(id, entry, |signer| Some(self.certificate(self.device(signer)?)))
@@ -270,6 +283,11 @@ impl Directory {
         time_ms: u64,
         if_new: Result<(), Denial>,
     ) -> Result<Option<Appended>, Denial> {
+        if matches!(entry.event, Some(Event::Expired(_)))
+            && let Some(renewed) = self.renew_overdue(id, time_ms)
+        {
+            return Ok(Some(renewed));
+        }
         let mut account = self.account(id);
         let position = account.head().length;
         let old_name = account.display_name().to_owned();
@@ -350,6 +368,9 @@ impl Directory {
     /// Brings a device's record, and its place among the terms, in line with the list.
     fn index(&mut self, account: AccountId, listed: &ListedDevice) {
         let &ListedDevice { id, position, valid_until_ms, ended, .. } = listed;
+        if ended.is_none() && self.is_barred(id) {
+            return;
+        }
         if self.device(id).is_none() {
             self.devices.insert(id, Arc::new(Device::new(account, position)));
         }
@@ -358,6 +379,10 @@ impl Directory {
         if let Some((ending, position)) = ended {
             device.end(ending, position);
             self.ended.insert(id, self.last_ending);
+            self.bars.remove(&id);
+        }
+        if ended.is_some() || old_until_ms != valid_until_ms {
+            self.renewals.remove(&id);
         }
         self.terms.remove(&(old_until_ms, id));
         if ended.is_none() {

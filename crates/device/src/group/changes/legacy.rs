@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_protocol::restart::Fact;
 use hawser_protocol::wire::last_known::Roll;
-use hawser_protocol::wire::{Policy, RestartPermit, Who};
+use hawser_protocol::wire::{Certificate, Policy, RestartPermit, Who};
 use hawser_protocol::{AccountId, DeviceId};
 
 use super::intents::Intents;
@@ -14,7 +14,11 @@ use super::pending_removals::PendingRemovals;
 use crate::base::peer::{Peer, Person};
 use crate::base::restart::{RestartPlan, Suspicion};
 use crate::context::{Context, Scope};
+use crate::group::checks::ousted::Ousted;
 use crate::trust::roster::Roster;
+
+/// For how many people a restart keeps the order of standing.
+const ELDERS: usize = 128;
 
 /// All that a device knows of who belongs in a group.
 pub(crate) struct Legacy<'a> {
@@ -23,6 +27,9 @@ pub(crate) struct Legacy<'a> {
     pub(in crate::group) intents: &'a Intents,
     /// If the group continues another, those whom the user has yet to answer for.
     pub(in crate::group) suspects: &'a [(Peer, Suspicion)],
+    /// And those who had been in that one for longest.
+    pub(in crate::group) elders: &'a [AccountId],
+    pub(in crate::group) ousted: Option<&'a Ousted>,
 }
 
 /// What a restarted group begins with.
@@ -121,11 +128,12 @@ impl Legacy<'_> {
     }
 
     /// The members of a group that continues this one from this epoch who may not belong there. Those
-    /// who came after its first commit were added on purpose.
+    /// who came after its first commit were added on purpose. With no `founder`, there may have been
+    /// groups between the two, to which anybody was added.
     pub(crate) fn suspects_in(
         &self,
         (successor, epoch): (&Legacy, u64),
-        founder: &Peer,
+        founder: Option<&Peer>,
         cx: &Context,
     ) -> Vec<(Peer, Suspicion)> {
         let (old, new) = (self.roster, successor.roster);
@@ -133,14 +141,19 @@ impl Legacy<'_> {
         let is_carried =
             |peer: &Peer| new.roll().place(peer.account).is_some_and(|it| it.since <= 1);
         let judge = |peer: Peer| {
-            let is_out = !old.contains(peer.device) || self.removals.is_departing(peer.device);
+            let is_out = || {
+                self.removals.is_departing(peer.device)
+                    || new
+                        .member(peer.device)
+                        .is_some_and(|it| self.may_have_gone(&Certificate::of(it), epoch, cx))
+            };
             let why = if !is_carried(&peer) || peer.account == cx.identity.account() {
                 None
             } else if !old.roll().contains(peer.account) {
-                Some(Suspicion::RemovedPerson)
+                (founder.is_some() || epoch < old.epoch()).then_some(Suspicion::RemovedPerson)
             } else {
                 // A later commit may have seated a new device of somebody who belongs.
-                (since(peer.device) == Some(1) && is_out).then_some(Suspicion::RemovedDevice)
+                (since(peer.device) == Some(1) && is_out()).then_some(Suspicion::RemovedDevice)
             };
             Some((peer, why?))
         };
@@ -149,10 +162,40 @@ impl Legacy<'_> {
         let mut suspects = Vec::from_iter(everyone.filter_map(judge));
         // A second restart answers nothing.
         suspects.extend(self.suspects.iter().filter(|it| is_carried(&it.0)).cloned());
-        if !old.policy().may_restart(founder.account) && founder.account != cx.identity.account() {
+        if let Some(founder) = founder
+            && !old.policy().may_restart(founder.account)
+            && founder.account != cx.identity.account()
+        {
             suspects.push((founder.clone(), Suspicion::NoAdmin));
         }
         suspects
+    }
+
+    /// Whether a device of somebody who stays may have been removed since this epoch. That it is missing
+    /// does not show it, as a restart also seats those that have enrolled since the restore.
+    fn may_have_gone(&self, certificate: &Certificate, epoch: u64, cx: &Context) -> bool {
+        let (old, device, grant) = (self.roster, certificate.device(), &certificate.grant);
+        let Some(place) = old.roll().place(grant.account) else { return true };
+        let was_seen =
+            self.ousted.is_some_and(|it| it.contains(device)) || cx.revoked.contains(&device);
+        let has_seen_all = self.ousted.is_some()
+            && place.since <= epoch
+            && old.member(cx.id).is_some_and(|it| it.since().0 <= epoch);
+        let restored_ms = Some(cx.revoked.lost_until_ms()).filter(|it| *it > 0);
+        let is_new = place.next_serial <= grant.serial
+            || restored_ms.is_some_and(|it| it <= grant.issued_ms());
+        !old.contains(device) && epoch < old.epoch() && (was_seen || !(has_seen_all || is_new))
+    }
+
+    /// The people of longest standing, in order, through any number of restarts.
+    pub(crate) fn elders(&self) -> Vec<AccountId> {
+        let rank = |account: AccountId| {
+            let since = self.roster.roll().place(account)?.since;
+            let earlier = self.elders.iter().position(|it| since <= 1 && *it == account);
+            Some((earlier.unwrap_or(ELDERS), since, account))
+        };
+        let ranks = BTreeSet::from_iter(self.roster.everyone().filter_map(|it| rank(it.account)));
+        ranks.into_iter().take(ELDERS).map(|(.., account)| account).collect()
     }
 
     /// The devices and the people whose removal is queued.

@@ -19,6 +19,7 @@ use crate::base::wait::Wait;
 use crate::context::{Context, Scope};
 use crate::group::Group;
 use crate::group::changes::asked::Asked;
+use crate::group::changes::edit::Edit;
 use crate::group::changes::intents::IntentKind;
 use crate::group::membership::member::Member;
 use crate::group::send::content::Content;
@@ -33,6 +34,7 @@ impl Group {
         cx: &mut Scope,
     ) -> Result<MessageId, CommandError> {
         self.check_may_write(self.outbox.is_full(), cx)?;
+        let content = content.proved(&cx.device.identity, cx.group, self.feed.cursor());
         let id = self.outbox.push(content, self.intents.last_id(), cx);
         self.outbox.date_newest(cx);
         if let Some(hold) = self.hold(id, cx.group, cx.device) {
@@ -42,11 +44,17 @@ impl Group {
     }
 
     pub(in crate::group) fn can_send_aside(&self, device: &Context) -> bool {
+        // Members are looked up only once something is queued, so an aside cannot wait for that.
+        let facts = || SendFacts {
+            is_checking_members: false,
+            has_revoked_member: self.standing.member().is_some_and(|it| !it.revoked.is_empty()),
+            ..self.send_facts(device)
+        };
         self.status() == Status::Member
             && self.consent.request().is_none()
             && !(self.is_leaving(device.id) || self.is_deserted())
             && self.outbox.has_room_ahead()
-            && may_queue(&self.send_facts(device), Class::Answer)
+            && may_queue(&facts(), Class::Answer)
     }
 
     pub(crate) fn send_aside(&mut self, bytes: Bytes, cx: &mut Scope) -> bool {
@@ -127,16 +135,22 @@ impl Group {
         let aim = IntentKind::from(intent);
         if matches!(aim, IntentKind::Leave) {
             self.replace_old_rule(cx);
+            self.promote_elder(cx);
         }
         let asked = self.position_of(aim.takes_access(), cx);
         Ok(self.intents.push(aim, asked, self.outbox.last_id(), cx))
     }
 
-    /// Holds messages for these members. If the user may remove those who had gone, that is asked for.
-    pub(crate) fn suspect(&mut self, suspects: Vec<(Peer, Suspicion)>, cx: &mut Scope) {
+    /// Holds messages for these members. If it is sure that they had gone, and the user may remove them, that is asked for.
+    pub(crate) fn suspect(
+        &mut self,
+        suspects: Vec<(Peer, Suspicion)>,
+        is_sure: bool,
+        cx: &mut Scope,
+    ) {
         let me = cx.device.identity.account();
         let may_remove = |it: &Roster| it.may_moderate(me) || it.policy().remove() != Who::Admins;
-        if self.roster().is_some_and(may_remove) {
+        if is_sure && self.roster().is_some_and(may_remove) {
             let with = |why| suspects.iter().filter(move |it| it.1 == why).map(|it| &it.0);
             let devices = with(Suspicion::RemovedDevice).map(|it| it.device).collect();
             let people = with(Suspicion::RemovedPerson).map(|it| it.person.clone()).collect();
@@ -211,6 +225,16 @@ impl Group {
         {
             let asked = self.position_of(false, cx);
             self.intents.push(IntentKind::SUCCESSION, asked, self.outbox.last_id(), cx);
+        }
+    }
+
+    /// Members take all whom a restart has seated for equals, so the last admin names her successor herself.
+    fn promote_elder(&mut self, cx: &mut Scope) {
+        let Some(elders) = self.seats.continuation.elders.clone() else { return };
+        let edit = Edit::Elder { leaver: cx.device.identity.account(), elders };
+        if self.roster().is_some_and(|it| !edit.holds_in(it)) && !self.is_leaving(cx.device.id) {
+            let asked = self.position_of(false, cx);
+            self.intents.push(IntentKind::Policy(edit), asked, self.outbox.last_id(), cx);
         }
     }
 
