@@ -370,6 +370,7 @@ Measurements, soaks and independent checks.
 - [Performance before 0.2.0](runs/performance-before-0-2-0.md)
 - [Three leads were not real](runs/three-leads-were-not-real.md)
 - [The fixes to restarts, people's messages and edges were checked](runs/the-fixes-to-restarts-people-and-edges-were-checked.md)
+- [A long history was linked, backed up and restored](runs/a-long-history-was-linked-and-restored.md)
 
 ## Bugs
 

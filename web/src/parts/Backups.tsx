@@ -111,8 +111,8 @@ export function Backups({ me }: { me: Overview }) {
         <JobSheet title="Restore a backup" verb="Restore" run={restore} onClose={close}>
           <p>
             This brings back the messages that this device lacks, even of groups that it is not in.
-            One that was deleted after the backup was made, and before this device joined, comes
-            back too unless another of your devices knows of that.
+            One that was deleted or edited after the backup was made goes once its author or an
+            admin has been online.
           </p>
           <label className="field">
             Backup file

@@ -6,12 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use hawser_device::Peer;
 use hawser_device::internal::encode;
-use hawser_protocol::{AccountId, GroupId};
+use hawser_protocol::GroupId;
 use serde::{Deserialize, Serialize};
 
 use super::ledger::{Deletion, Page};
-use super::parcel::{Content, Earlier, Parcel};
+use super::parcel::{Amendment, Content, Earlier, Parcel};
 use super::store::{Store, pages};
 use crate::conversation::{Item, amended_record};
 use crate::timeline::{Kind, Message, Position};
@@ -128,15 +129,20 @@ fn add_details<S: Store>(store: &mut S, parcel: &mut Parcel) -> Result<(), S::Er
         message.details.deleted_in = message.deletion().and_then(date);
         if matches!(&message.content, Content::Text(it) if it.edited_in > 0 || !it.reactions.is_empty())
         {
-            amended.insert(message.record, &mut message.details.amendments);
+            amended.insert(message.record, message);
         }
     }
     for entry in store.amendments(parcel.group, &Vec::from_iter(amended.keys().copied()))? {
-        if let Kind::Message(Message { sender, record: Some(record), .. }) = &entry.kind
-            && sender.account != AccountId::default()
-            && let Some(known) = amended_record(&entry).and_then(|it| amended.get_mut(&it))
+        // One that came with no details of its own has its message's time.
+        if let Kind::Message(Message { ref sender, record: Some(record), epoch, .. }) = entry.kind
+            && let Some(message) = amended_record(&entry).and_then(|it| amended.get_mut(&it))
+            && message.time_ms != entry.time_ms
         {
-            known.insert(*record, (sender.account, sender.device, entry.time_ms));
+            let (&Peer { account, device, .. }, time_ms) = (sender, entry.time_ms);
+            message
+                .details
+                .amendments
+                .insert(record, Amendment { account, device, epoch, time_ms });
         }
     }
     Ok(())

@@ -88,8 +88,17 @@ pub(super) struct Details {
     pub(super) deleted_in: Option<u64>,
     /// See [`MessageView::proof`](crate::conversation::MessageView::proof).
     pub(super) proof: Bytes,
-    /// Who sent its amendments and when, by their records.
-    pub(super) amendments: BTreeMap<u64, (AccountId, DeviceId, u64)>,
+    /// By their records.
+    pub(super) amendments: BTreeMap<u64, Amendment>,
+}
+
+/// Who sent an edit or a reaction, and when.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct Amendment {
+    pub(super) account: AccountId,
+    pub(super) device: DeviceId,
+    pub(super) epoch: Option<u64>,
+    pub(super) time_ms: u64,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use hawser_protocol::wire::{Payload, Text};
 use hawser_protocol::{AccountId, GroupId};
 
 use super::ledger::{Deletion, Page};
-use super::parcel::{Content, Details, Earlier, Written};
+use super::parcel::{Amendment, Content, Details, Earlier, Written};
 use super::store::{GROUP_POSITIONS, Insertion};
 use crate::conversation::{Item, MessageView, Words};
 use crate::timeline::{EARLIER, Entry, Kind, LATEST_MS, Message, Position};
@@ -23,7 +23,7 @@ pub(super) struct Plan {
     pub(super) insertion: Insertion,
 }
 
-/// A message, whose epoch stands in for its amendments'. So does its time, where theirs is not known.
+/// A message, whose time and epoch stand in for an amendment's that are not known. That has no device then.
 #[derive(Clone, Copy)]
 struct Origin<'a> {
     record: u64,
@@ -165,14 +165,15 @@ impl Plan {
         };
         let mut has_any = false;
         let mut push = |plan: &mut Self, at: Origin, record, payload: Payload| {
-            let mut sender = at.sender.clone();
-            let known = details.amendments.get(&record).copied();
             // An edit counts only from its message's author.
-            let known = known.filter(|it| [AccountId::default(), it.0].contains(&sender.account));
-            let time_ms;
-            (sender.account, sender.device, time_ms) =
-                known.unwrap_or((sender.account, sender.device, at.time_ms));
-            let at = Origin { sender: &sender, time_ms, ..at };
+            let account = at.sender.account;
+            let known = details.amendments.get(&record).copied();
+            let known = known.filter(|it| [AccountId::default(), it.account].contains(&account));
+            let (device, epoch, time_ms) = (<_>::default(), at.epoch, at.time_ms);
+            let Amendment { account, device, epoch, time_ms } =
+                known.unwrap_or(Amendment { account, device, epoch, time_ms });
+            let sender = &Peer { account, device, person: at.sender.person.clone() };
+            let at = Origin { sender, epoch, time_ms, ..at };
             has_any |= plan.push(at, record, Kind::Message, payload.to_bytes());
         };
         if is_new(written.edited_in, edited_in) && !details.is_outdated {

@@ -242,7 +242,7 @@ fn date_page<S: Store>(
 
 /// A device's id is a hash, so this draws lots.
 fn is_witness(group: GroupView, device: DeviceId) -> bool {
-    let lot = device.to_bytes().last_chunk().map_or(0, |it| u64::from_be_bytes(*it));
+    let lot = device.to_bytes().first_chunk().map_or(0, |it| u64::from_be_bytes(*it));
     lot % (group.member_count() as u64).max(1) < WITNESSES
 }
 

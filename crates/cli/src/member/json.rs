@@ -11,8 +11,9 @@ use serde_json::{Value, json};
 use super::text::who;
 
 pub(super) fn peer(peer: &Peer) -> Value {
-    let is_known = peer.account != AccountId::default() || peer.device != DeviceId::default();
-    let account = is_known.then(|| peer.account.to_string());
+    let is_known = peer.device != DeviceId::default();
+    let account =
+        (is_known || peer.account != AccountId::default()).then(|| peer.account.to_string());
     let device = is_known.then(|| peer.device.to_string());
     json!({ "person": peer.person, "account": account, "device": device })
 }
@@ -74,8 +75,9 @@ pub(super) fn entry(position: Position, entry: &Entry) -> Value {
             (object["sender"], object["own"]) =
                 (peer(&message.sender), json!(entry.ends.is_some()));
             (object["record"], object["epoch"]) = (json!(message.record), json!(message.epoch));
-            // An earlier amendment is stored with its message's epoch.
-            if EARLIER.contains(&position) && amended_record(entry).is_some() {
+            // An amendment that came in a parcel may be stored with its message's epoch.
+            let is_unknown = message.sender.device == DeviceId::default();
+            if (is_unknown || EARLIER.contains(&position)) && amended_record(entry).is_some() {
                 object["epoch"] = Value::Null;
             }
             object
