@@ -415,7 +415,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [KA27: No storm among 24,000 has drained](bugs/ka27-no-storm-among-24000-has-drained.md)
 - [KA28: A rolling upgrade has stalled sends for 5 s](bugs/ka28-a-rolling-upgrade-has-stalled-sends-for-5-s.md)
 - [KA29: A sleeping phone can miss a push if its relay fails, and pushes cover only 4,096 groups](bugs/ka29-a-sleeping-phone-can-miss-a-push-if-its.md)
-- [KA34: An unopened request names its carrier, so `decline --from` can pick the wrong one](bugs/ka34-an-unopened-request-names-its-carrier-so-decline-from.md)
 - [KA38, XF10: A member cannot delete her own message where only admins post](bugs/ka38-a-member-cannot-delete-her-own-message-where-only.md)
 - [KA5: A stolen phone can plant made-up history on its owner's other devices](bugs/ka5-a-phone-that-is-later-revoked-can-plant-made.md)
 - [KA6: Old images of the relays whose clocks went back too can start a second cluster](bugs/ka6-old-images-of-the-relays-whose-clocks-went-back.md)
@@ -428,7 +427,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XP33: A crowd that reads home copies delays the log](bugs/xp33-home-copies-are-not-paced.md)
 - [XP34: At the peak, a morning fills the thread that applies the log](bugs/xp34-one-thread-fills-at-the-peak.md)
 - [YP3: Earlier messages arrive behind a reader that resumes](bugs/yp3-earlier-messages-arrive-behind-a-reader.md)
-- [YP4: A new phone is not seated once its invitation is 30 days stale](bugs/yp4-a-new-phone-is-not-seated-after-its-invitation-is-stale.md)
 - [YF4: After a power cut, recovery codes wait for the operator](bugs/yf4-a-power-cut-stops-recovery-codes.md)
 - [YF5: A relay that is cut off keeps a revoked device's connection](bugs/yf5-a-relay-that-is-cut-off-keeps-a-revoked-device.md)
 - [WO2: A restart loses the order of succession](bugs/wo2-a-restart-loses-the-order-of-succession.md)
@@ -438,7 +436,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [KA16: A lying relay could make a device miss messages, with a gap and no alarm](bugs/ka16-a-lying-relay-can-make-a-device-miss-messages.md)
 - [EH1, XF4: A backup brought back deleted messages, and the old words of edited ones](bugs/eh1-a-backup-brings-back-a-deleted-message.md)
 - [EH4: Earlier reactions have no account](bugs/eh4-earlier-reactions-have-no-account.md)
-- [KA4: A sender was not told when a confirmed message passed a new phone by](bugs/ka4-a-sender-is-not-told-when-a-confirmed-message.md)
 - [ZB3: A captured edge can have a device keep a stranger's request](bugs/zb3-an-edge-has-a-device-keep-a-request.md)
 - [BR1: A restart brings back somebody whose removal no connected device saw](bugs/br1-a-restart-misses-an-unwitnessed-removal.md)
 - [YW1: An edit that adds a mention wakes no closed app](bugs/yw1-an-edit-that-adds-a-mention-wakes-no-closed-app.md)
@@ -1519,6 +1516,9 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XC3: On full disks, one new phone holds each command of its groups' members for 30 s](bugs/xc3-on-full-disks-one-new-phone-holds-each-command.md)
 - [XL1: A large addition does not end while others change keys](bugs/xl1-a-large-addition-does-not-end-while-others-change.md)
 - [XL9: A long addition starts again with every command](bugs/xl9-a-long-addition-starts-again-with-every-command.md)
+- [KA34: An unopened request named its carrier, so `decline --from` could pick the wrong one](bugs/ka34-an-unopened-request-names-its-carrier-so-decline-from.md)
+- [YP4: A new phone was not seated once its invitation was 30 days stale](bugs/yp4-a-new-phone-is-not-seated-after-its-invitation-is-stale.md)
+- [KA4: A sender was not told when a confirmed message passed a new phone by](bugs/ka4-a-sender-is-not-told-when-a-confirmed-message.md)
 - [VP6: Some formats kept their location](bugs/vp6-some-formats-keep-their-location.md)
 - [VP7: A repeat across the upgrade called a saved photo unsent](bugs/vp7-a-repeat-across-the-upgrade-calls-a-photo-unsent.md)
 - [XP3: Reads starved the log on the slowest voter](bugs/xp3-reads-starve-the-log-on-the-slowest-voter.md)
@@ -1538,3 +1538,5 @@ Each says whether a fix has been tried since `414cbc76`.
 - [VP1, VP2, VP3, VP4, VP8, UW1, UW2, UW3, UW4, UW5: A restored phone was not always corrected](bugs/vp1-a-restored-phone-is-not-always-corrected.md)
 - [YP6: A backup had no copies of files](bugs/yp6-a-backup-has-no-files.md)
 - [TH1: A conversation's earlier groups were read in reverse](bugs/th1-earlier-generations-are-read-in-reverse.md)
+- [UC1: In a large group, a slow admin's own commit never won](bugs/uc1-a-slow-admins-commit-never-won.md)
+- [UW7: A roster made a twin of a renamed group that was made by hand](bugs/uw7-a-roster-made-a-twin-of-a-group-that-was-made-by-hand.md)

@@ -129,6 +129,7 @@ impl Backup {
             if self.files.pop_front().is_some() {
                 return Ok(None);
             }
+            siblings.used_names().into_iter().for_each(|it| self.writer.write(it.to_bytes()));
             self.writer.write(Vec::new());
             return Ok(Some(self.messages));
         };

@@ -13,6 +13,7 @@ mod rechecks;
 mod released;
 mod spans;
 mod unread;
+mod used_names;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,6 +32,7 @@ use marks::Marks;
 use order::Scope;
 use orders::Orders;
 use rechecks::Rechecks;
+use used_names::UsedNames;
 
 const VERSION: u8 = 2;
 /// How long it rests when the store or the relays have failed it.
@@ -58,6 +60,7 @@ pub struct Siblings {
     claims: Claims,
     marks: Marks,
     rechecks: Rechecks,
+    used_names: UsedNames,
     /// How many times some history could not be sent or fetched, since the user was last told.
     losses: usize,
     #[serde(skip)]
@@ -226,6 +229,23 @@ impl Siblings {
         self.is_changed |= std::mem::take(&mut self.losses) > 0;
     }
 
+    /// Whether a group that the user has accepted and administers has had this name, on any of her devices.
+    pub fn has_used_name(&self, name: &str) -> bool {
+        self.used_names.contains(name)
+    }
+
+    /// A roster has found or made one under it, of which her other devices may know nothing.
+    pub fn note_used_name(&mut self, name: &str) {
+        self.used_names.tell(name);
+        self.wake();
+    }
+
+    /// What a backup keeps of those names, if there are any.
+    pub(crate) fn used_names(&self) -> Option<Parcel> {
+        let used_names = self.used_names.fingerprints();
+        (!used_names.is_empty()).then(|| Parcel { used_names, ..Parcel::new(GroupId::default()) })
+    }
+
     /// Has a decline erase the group's earlier history too, if all of that is of the request.
     pub(crate) fn widen_decline(&mut self, device: &Device, entry: &mut Entry) {
         if let Kind::Declined { kept: kept @ None } = &mut entry.kind
@@ -251,6 +271,11 @@ impl Siblings {
         }
         for event in events {
             let Event::Group(group, event) = event else { continue };
+            if let GroupEvent::Entered(_) | GroupEvent::Renamed { .. } = event
+                && let Some(view) = device.group(*group)
+            {
+                self.is_changed |= self.used_names.note_group(device, view);
+            }
             match event {
                 &GroupEvent::Aside { author, is_by_admin, ref bytes } => {
                     if !self.rechecks.hear(device, *group, (author, is_by_admin), bytes, now_ms) {
@@ -279,7 +304,10 @@ impl Siblings {
                 }
                 GroupEvent::Entered(it) => match &it.via {
                     Via::Commit(change) if change.added.is_empty() => continue,
-                    _ => self.marks.tell_all(),
+                    _ => {
+                        self.marks.tell_all();
+                        self.used_names.tell_all();
+                    }
                 },
                 _ => continue,
             }
@@ -413,6 +441,11 @@ impl Siblings {
         parcel: &Parcel,
         now_ms: u64,
     ) -> Result<Outcome, S::Error> {
+        if !parcel.used_names.is_empty() {
+            self.used_names.extend(parcel.used_names.iter().copied());
+            self.wake();
+            return Ok(Outcome::default());
+        }
         self.is_changed |= self.intake.file(store)?;
         while self.find_stored_gaps(device, store, now_ms)? {}
         if parcel.is_muted {
@@ -447,6 +480,7 @@ impl Siblings {
         store: &mut S,
         turn: &mut Turn,
     ) -> Result<(), S::Error> {
+        self.used_names.advance(device, turn);
         self.rechecks.advance(device, store, (&self.inbox, &mut self.orders), turn)?;
         // What a parcel may change depends on them. A device that is alone is spared the pass.
         let may_get_parcels = device.own_channels().next().is_some();
@@ -491,6 +525,7 @@ impl Siblings {
                 self.orders.place(from, Scope::Deletions, self.intake.groups(device), now_ms);
             }
             Some(Note::Answered { to }) if to == me => self.orders.handle_answered(from),
+            Some(Note::UsedNames(names)) => self.used_names.extend(names),
             Some(Note::Marks(marks)) => {
                 self.marks.hear(from, marks, channel::spans_in(&received.payload));
             }

@@ -20,6 +20,8 @@ use crate::timeline::Position;
 /// no parcel of a group in which it has no seat, and only those need a title.
 const PLAIN: u8 = 1;
 const FULL: u8 = 2;
+/// It is of no group, and has only `used_names`. Only a backup has one.
+const USED_NAMES: u8 = 4;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Parcel {
@@ -38,6 +40,8 @@ pub(crate) struct Parcel {
     /// The position and the record of each message with a file, on the device that makes it.
     #[serde(skip)]
     pub(crate) files: Vec<(Position, u64)>,
+    #[serde(skip)]
+    pub(crate) used_names: Vec<u64>,
 }
 
 /// What a conversation is called, for a device that has no seat there.
@@ -108,11 +112,15 @@ pub(super) struct Written {
 
 impl Parcel {
     pub(crate) fn new(group: GroupId) -> Self {
-        let (messages, deletions, title, is_muted, questions, files) = Default::default();
-        Self { group, messages, deletions, title, is_muted, questions, files }
+        let (messages, deletions, title, is_muted, questions, files, used_names) =
+            Default::default();
+        Self { group, messages, deletions, title, is_muted, questions, files, used_names }
     }
 
     pub(crate) fn to_bytes(&self) -> Vec<u8> {
+        if !self.used_names.is_empty() {
+            return encode(&(USED_NAMES, &self.used_names));
+        }
         let all = self.messages.iter().map(|it| &it.details).enumerate();
         let details = Vec::from_iter(all.filter(|it| *it.1 != Details::default()));
         match self.title.is_none() && details.is_empty() {
@@ -123,6 +131,10 @@ impl Parcel {
 
     pub(crate) fn from_bytes(bytes: &[u8]) -> Option<Self> {
         match bytes.split_first()? {
+            (&USED_NAMES, rest) => {
+                let used_names = decode(rest).ok().filter(|it: &Vec<u64>| !it.is_empty())?;
+                Some(Self { used_names, ..Self::new(GroupId::default()) })
+            }
             (&PLAIN, rest) => decode(rest).ok(),
             (&FULL, rest) => {
                 let (mut parcel, title, is_muted, questions, details): (
