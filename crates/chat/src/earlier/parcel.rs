@@ -121,20 +121,15 @@ pub(super) struct Written {
 
 impl Parcel {
     pub(crate) fn new(group: GroupId) -> Self {
-        let (messages, deletions, title, is_muted, questions, files) = Default::default();
-        Self {
-            group,
-            messages,
-            deletions,
-            title,
-            is_muted,
-            questions,
-            files,
-            used_names: Vec::new(),
-        }
+        let (messages, deletions, title, is_muted, questions, files, used_names) =
+            Default::default();
+        Self { group, messages, deletions, title, is_muted, questions, files, used_names }
     }
 
     pub(crate) fn to_bytes(&self) -> Vec<u8> {
+        if !self.used_names.is_empty() {
+            return encode(&(USED_NAMES, &self.used_names));
+        }
         let all = self.messages.iter().map(|it| &it.details).enumerate();
         let details = Vec::from_iter(all.filter(|it| *it.1 != Details::default()));
         match self.title.is_none() && details.is_empty() {
@@ -146,11 +141,11 @@ impl Parcel {
 
     pub(crate) fn from_bytes(bytes: &[u8]) -> Option<Self> {
         match bytes.split_first()? {
-            (&PLAIN, rest) => decode(rest).ok(),
             (&USED_NAMES, rest) => {
                 let used_names = decode(rest).ok().filter(|it: &Vec<u64>| !it.is_empty())?;
                 Some(Self { used_names, ..Self::new(GroupId::default()) })
             }
+            (&PLAIN, rest) => decode(rest).ok(),
             (&FULL, rest) => {
                 let (mut parcel, title, is_muted, questions, details): (
                     Self,
