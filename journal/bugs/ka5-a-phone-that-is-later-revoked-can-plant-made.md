@@ -8,7 +8,11 @@ Open: A stolen phone can plant made-up history on its owner's other devices unti
 
 **How it shows.** A thief of Ana's phone changes its stored messages, and shares them with her laptop. The laptop takes them while that phone is valid, and in its own first week even after the revocation, if they were logged before it.
 
-**No rule on the taker can end it.** The thief has all of the phone's keys, and a stored message has no signature of its author's. So until the revocation, what he sends is byte for byte what an honest phone with that history would send.
+**Tried.** [Taking nothing from a phone that is revoked by then](../tried/take-nothing-from-a-revoked-phone.patch) stopped the planted words of this bug's test. But three honest tests of `siblings::` then failed, `a_new_phone_gets_its_history_although_the_old_one_is_revoked_first` among them: whoever links a phone and revokes the old one would lose her history. That is the worse, so it was undone.
+
+**Proof that no rule on the taker ends it.** Take two runs. In one, Ana did write some words, her phone shares them, and it is then revoked. In the other she wrote others of that length, and a thief changes the store and shares it.
+He has all of the phone's keys, and the laptop has none for that epoch, so it gets parcels that it cannot tell apart. Authors' signatures would not help with her own words, which he can sign, nor with what earlier releases stored.
+Other members know better, but they may be gone, or lie. So the laptop takes both histories or neither, and it must take the first. Only the user can know that the phone was stolen.
 
 | Rule | Why not |
 |---|---|

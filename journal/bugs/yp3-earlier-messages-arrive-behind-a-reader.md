@@ -10,7 +10,10 @@ Open: A script that resumes `read --after` is not given earlier messages that a 
 
 **Cause.** A position is both a message's place in the conversation and the point from which a reader resumes. An earlier message must sort before all that the device has read itself, so it is behind every such reader.
 
-**Why it stays.** Giving it a later position would list old messages after new ones for everybody, which [was weighed and refused](../decisions/earlier-history.md#where-it-is-stored). A second cursor, of arrivals, would end this, but is a new interface. It was not built.
+**Tried.** With [earlier messages appended like any other](../tried/append-earlier-messages.patch), the script held. But 20 of the 59 tests of `siblings::` failed, among them those of a linked phone's order and of what is unread, so it was undone. Some of those fail only because the stores take such messages for the device's own, which more work could mend.
+
+**Proof that no work mends the order.** A reader has been given Ben's second message, and a restore then brings his first. Giving her that now breaks its sender's order, and not giving it is this bug. Holding back the second is no way out, as a restore can come on any day.
+A second cursor, of arrivals, would let a script choose the other fault. That is a new interface, and was not built. `read --all` has every message, in order.
 Nothing that the device was a member for is missed in silence: a hole has had its `gap`.
 
 **Test.** `audit/bugs/device/yp3_earlier_messages_arrive_behind_a_reader.py`, expected to fail.
