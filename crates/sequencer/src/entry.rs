@@ -159,6 +159,18 @@ pub(crate) enum Action {
         epoch: u64,
         devices: Vec<DeviceId>,
     },
+    /// An encoded `Revocation`, whose signatures have been checked. If its list lacks it, it was lost
+    /// before the relays resumed at this time.
+    TakeBack {
+        evidence: Bytes,
+        resumed_ms: u64,
+    },
+    /// A device has renewed at this time by the clocks, which the log's has yet to reach. The entry is as in [`Self::List`].
+    KeepRenewal {
+        device: DeviceId,
+        made_ms: u64,
+        entry: Bytes,
+    },
 }
 
 /// What is logged with such a message, but not sent to members.
