@@ -9,10 +9,14 @@ import os
 import re
 import shutil
 import subprocess
+import sys
 import time
 from pathlib import Path
 
 from kit import THREE, expect, main, within
+
+sys.path.append("audit/bugs")
+from xe_kit import Edge  # noqa: E402
 
 RULES = Path.cwd() / "deploy/prometheus/alerts.yml"
 
@@ -42,12 +46,17 @@ def pages(world, state, *names):
     expect("D30", f"{state}: {', '.join(names) or 'no alert'}", holds, sorted(firing(world)))
 
 
+def metrics(make):
+    world = make(THREE).start()
+    of_relay, of_edge = world.nodes[0].get("/metrics"), Edge(world, "east-a").start().fetch("/metrics")
+    missing = set(re.findall(r"hawser_\w+", RULES.read_text())) - set(re.findall(r"(?m)^hawser_\w+", of_relay.decode()))
+    missing -= {"hawser_edge_ready"} & set(re.findall(r"(?m)^hawser_\w+", of_edge.decode()))
+    expect("D30", "a relay serves every metric that the rules name, and an edge its own", not missing, missing)
+
+
 def outages(make):
     world = make(THREE).start()
     pages(world, "all is well")
-    served = set(re.findall(r"(?m)^hawser_\w+", world.nodes[0].get("/metrics").decode()))
-    missing = set(re.findall(r"hawser_\w+", RULES.read_text())) - served
-    expect("D30", "a relay serves every metric that the rules name", not missing, missing)
     world.nodes[0].kill()
     pages(world, "one of three is down", "NodeDown", "NoSpareNodes")
     world.nodes[1].kill()
@@ -110,4 +119,4 @@ def rolled_back(make):
     pages(world, "the newer disks are back")
 
 
-main(outages, lost_history, rolled_back)
+main(metrics, outages, lost_history, rolled_back)
