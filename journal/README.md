@@ -1529,3 +1529,4 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XP3: Reads starved the log on the slowest voter](bugs/xp3-reads-starve-the-log-on-the-slowest-voter.md)
 - [TF1: A device could spin for ever when the relays' disks filled](bugs/tf1-a-device-spun-when-disks-were-full.md)
 - [TK1: A device that enrols beside a sibling is not told of it](bugs/tk1-a-device-that-enrols-misses-a-siblings-entry.md)
+- [TK2: A direct conversation that was only found comes to be listed](bugs/tk2-a-conversation-that-was-only-found-is-listed.md)

@@ -28,7 +28,10 @@ impl Device {
         let mut device = Self::resume(pairs, config, seed)?;
         device.shelf.mark_copied(&mut device.cx);
         for (id, group) in &mut device.groups {
-            group.mark_copied(&mut device.cx.scope(*id));
+            // A conversation that has not been started is known by having nothing saved.
+            if !device.cx.conversations.unstarted.contains(id) {
+                group.mark_copied(&mut device.cx.scope(*id));
+            }
         }
         Ok(device)
     }

@@ -25,6 +25,21 @@ fn finding_a_conversation_starts_nothing_until_its_first_message() {
     assert_eq!(world.phones[BO].heard(id), ["hello"]);
 }
 
+/// Bug TK2.
+#[test]
+fn nor_does_a_start_from_a_store_that_may_be_a_copy() {
+    let mut world = scene(1);
+    let id = find(&mut world, ANA, "bo");
+    for _ in 0..2 {
+        world.settle();
+        world.restore(ANA, world.phones[ANA].disk.clone());
+    }
+    assert_eq!(world.phones[ANA].device.groups().count(), 0);
+    world.send(ANA, id, "hello");
+    world.settle();
+    assert_eq!(world.phones[BO].heard(id), ["hello"]);
+}
+
 #[test]
 fn finding_a_conversation_accepts_no_request_whichever_comes_first() {
     for is_found_first in [false, true] {
