@@ -37,4 +37,4 @@ The same start sets the p99 of `links 0.6 --seconds 5 --flooder`, whose test all
   Twice the least rate then gave 87 to 94% in eight. That was not kept, as it doubles what every shard may put on a thinner link.
 - [A fair rate for each shard](xp40-one-shards-window-collapsed.md) cannot help, as every shard was idle before the surge. The test still fails.
 
-**Test.** `a_surge_is_carried_at_nearly_the_full_rate_from_its_start` is expected to fail.
+**Test.** `a_surge_is_carried_at_nearly_the_full_rate_from_its_start` is expected to fail. So is `goodput_never_dips_by_what_a_full_leader_could_send`: the trial's capacity is stale again, and against what the links could now carry the least is 80% at a load of 3 and 75% at 10, with means of 86%.

@@ -60,6 +60,14 @@ fn a_surge_is_carried_at_nearly_the_full_rate_from_its_start() {
     }
 }
 
+/// Bug N330. The trial's capacity counts four copies of each entry, and a full leader sends three.
+#[test]
+#[should_panic(expected = "the links idled")]
+fn goodput_never_dips_by_what_a_full_leader_could_send() {
+    let least = run(Bottleneck::Links, 3.0, 5, false).least_goodput() * 3.0 / 4.0;
+    assert!(least > 0.85, "the links idled: {least}");
+}
+
 #[test]
 fn at_three_times_what_the_threads_apply_the_backlog_clears_at_their_rate() {
     let report = run(Bottleneck::Thread, 3.0, 5, false);
