@@ -13,8 +13,9 @@ mod rechecks;
 mod released;
 mod spans;
 mod unread;
+mod used_names;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_device::internal::{decode, encode};
 use hawser_device::{Device, Event, GroupEvent, GroupView, LoadError, Received, Via};
@@ -31,6 +32,7 @@ use marks::Marks;
 use order::Scope;
 use orders::Orders;
 use rechecks::Rechecks;
+use used_names::UsedNames;
 
 const VERSION: u8 = 2;
 /// How long it rests when the store or the relays have failed it.
@@ -58,6 +60,7 @@ pub struct Siblings {
     claims: Claims,
     marks: Marks,
     rechecks: Rechecks,
+    used_names: UsedNames,
     /// How many times some history could not be sent or fetched, since the user was last told.
     losses: usize,
     #[serde(skip)]
@@ -117,9 +120,16 @@ impl Siblings {
     /// From what was saved, if anything was.
     pub fn load(saved: Option<&[u8]>) -> Result<Self, LoadError> {
         match saved {
-            None => Ok(Self { intake: Intake::after_upgrade(), ..Self::default() }),
+            None => Ok(Self {
+                intake: Intake::after_upgrade(),
+                rechecks: Rechecks::after_upgrade(),
+                ..Self::default()
+            }),
             Some([VERSION, rest @ ..]) => decode(rest),
-            Some([1, rest @ ..]) => decode::<released::SiblingsV1>(rest).map(Self::from),
+            Some([1, rest @ ..]) => {
+                let released = Self::from(decode::<released::SiblingsV1>(rest)?);
+                Ok(Self { rechecks: Rechecks::after_upgrade(), ..released })
+            }
             Some([version, ..]) => Err(LoadError::Format((*version).into())),
             Some([]) => Err(LoadError::Damaged),
         }
@@ -219,6 +229,23 @@ impl Siblings {
         self.is_changed |= std::mem::take(&mut self.losses) > 0;
     }
 
+    /// Whether a group that the user has accepted and administers has had this name, on any of her devices.
+    pub fn has_used_name(&self, name: &str) -> bool {
+        self.used_names.contains(name)
+    }
+
+    /// A roster has found or made one under it, of which her other devices may know nothing.
+    pub fn note_used_name(&mut self, name: &str) {
+        self.used_names.tell(name);
+        self.wake();
+    }
+
+    /// What a backup keeps of those names, if there are any.
+    pub(crate) fn used_names(&self) -> Option<Parcel> {
+        let used_names = self.used_names.fingerprints();
+        (!used_names.is_empty()).then(|| Parcel { used_names, ..Parcel::new(GroupId::default()) })
+    }
+
     /// Has a decline erase the group's earlier history too, if all of that is of the request.
     pub(crate) fn widen_decline(&mut self, device: &Device, entry: &mut Entry) {
         if let Kind::Declined { kept: kept @ None } = &mut entry.kind
@@ -244,9 +271,14 @@ impl Siblings {
         }
         for event in events {
             let Event::Group(group, event) = event else { continue };
+            if let GroupEvent::Entered(_) | GroupEvent::Renamed { .. } = event
+                && let Some(view) = device.group(*group)
+            {
+                self.is_changed |= self.used_names.note_group(device, view);
+            }
             match event {
                 &GroupEvent::Aside { author, is_by_admin, ref bytes } => {
-                    if !self.rechecks.hear(*group, (author, is_by_admin), bytes) {
+                    if !self.rechecks.hear(device, *group, (author, is_by_admin), bytes, now_ms) {
                         continue;
                     }
                 }
@@ -272,7 +304,10 @@ impl Siblings {
                 }
                 GroupEvent::Entered(it) => match &it.via {
                     Via::Commit(change) if change.added.is_empty() => continue,
-                    _ => self.marks.tell_all(),
+                    _ => {
+                        self.marks.tell_all();
+                        self.used_names.tell_all();
+                    }
                 },
                 _ => continue,
             }
@@ -390,6 +425,11 @@ impl Siblings {
         self.wake();
     }
 
+    /// The records about which the group may yet answer.
+    pub(crate) fn open_questions(&self, group: GroupId) -> BTreeSet<u64> {
+        self.rechecks.open_questions(group)
+    }
+
     pub(crate) fn intake(&self) -> &Intake {
         &self.intake
     }
@@ -401,6 +441,11 @@ impl Siblings {
         parcel: &Parcel,
         now_ms: u64,
     ) -> Result<Outcome, S::Error> {
+        if !parcel.used_names.is_empty() {
+            self.used_names.extend(parcel.used_names.iter().copied());
+            self.wake();
+            return Ok(Outcome::default());
+        }
         self.is_changed |= self.intake.file(store)?;
         while self.find_stored_gaps(device, store, now_ms)? {}
         if parcel.is_muted {
@@ -435,7 +480,8 @@ impl Siblings {
         store: &mut S,
         turn: &mut Turn,
     ) -> Result<(), S::Error> {
-        self.rechecks.advance(device, store, &mut self.orders, turn)?;
+        self.used_names.advance(device, turn);
+        self.rechecks.advance(device, store, (&self.inbox, &mut self.orders), turn)?;
         // What a parcel may change depends on them. A device that is alone is spared the pass.
         let may_get_parcels = device.own_channels().next().is_some();
         if may_get_parcels && self.find_stored_gaps(device, store, turn.now_ms)? {
@@ -456,7 +502,9 @@ impl Siblings {
         let (from, me) = (received.sender, device.id());
         match Note::parse(&received.payload) {
             _ if received.author.account != device.account() => {}
-            Some(Note::Parcel { to, group, file }) if to == me => {
+            Some(Note::Parcel { to, group, file } | Note::Details { to, group, file })
+                if to == me =>
+            {
                 let is_listed = self.inbox.push((channel, received), group, file, now_ms);
                 if !is_listed {
                     self.losses += 1;
@@ -477,6 +525,7 @@ impl Siblings {
                 self.orders.place(from, Scope::Deletions, self.intake.groups(device), now_ms);
             }
             Some(Note::Answered { to }) if to == me => self.orders.handle_answered(from),
+            Some(Note::UsedNames(names)) => self.used_names.extend(names),
             Some(Note::Marks(marks)) => {
                 self.marks.hear(from, marks, channel::spans_in(&received.payload));
             }

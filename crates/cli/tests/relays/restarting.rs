@@ -28,7 +28,7 @@ fn plan(member: &Member, lacking: &str, seated: &str) -> String {
 }
 
 /// Whether any message has reached this member, in any group.
-fn has_read(member: &Member, words: &str) -> bool {
+pub(crate) fn has_read(member: &Member, words: &str) -> bool {
     member.ok(&["status"]);
     let groups = member.ok(&["groups"]);
     let mut lines =
@@ -52,6 +52,20 @@ fn a_restart_that_lacks_a_revoked_witness_names_him_and_seats_only_those_who_wer
     ana.fails(&["restart", "Dock", &first], 4, "have left: ana.");
     ana.ok(&["restart", "Dock", &plan(&ana, "ben", "ana")]);
     assert_eq!(people(&ana, "Dock"), "ana");
+}
+
+/// Open bug BR1. Only Ben's phone had seen her removed.
+#[test]
+#[should_panic(expected = "Eve is back")]
+fn a_restart_that_is_confirmed_as_it_is_shown_brings_nobody_back() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ben, _] = dock(&fleet);
+    let lost = device(&ben);
+    ben.ok(&["remove", &ben.id("Dock"), "eve"]);
+    lose_and_restore(&mut fleet, "people");
+    fleet.admin(&["revoke", &lost]);
+    ana.ok(&["restart", "Dock", &stopped_restart(&ana, "Dock", "ben").1]);
+    assert!(!people(&ana, "Dock").contains("eve"), "Eve is back");
 }
 
 /// Bug KA20.
@@ -378,7 +392,7 @@ fn the_first_addition_to_a_group_that_was_restarted_alone_is_not_taken_for_the_r
 }
 
 /// Enrols a person whose account the restore has lost.
-fn invited_again(fleet: &Fleet, person: &str) -> Member {
+pub(crate) fn invited_again(fleet: &Fleet, person: &str) -> Member {
     let code = String::from_utf8(fleet.hawser(&["invite", person]).stdout).unwrap();
     enrol(fleet, &format!("{person}-2"), code.trim()).0
 }

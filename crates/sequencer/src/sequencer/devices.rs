@@ -8,20 +8,22 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_mls::KeyPackage;
-use hawser_protocol::limits::{GROUP_MEMBERS, KEY_PACKAGE_BYTES, STOCK_PACKAGES, last_batch};
+use hawser_protocol::limits::{
+    GROUP_MEMBERS, KEY_PACKAGE_BYTES, LIST_EVENT_BYTES, STOCK_PACKAGES, last_batch,
+};
 use hawser_protocol::wire::list_entry::Event;
 use hawser_protocol::wire::{
-    Certificate, Claim, Claimed, Enrolment, Hello, ListEntry, Message, NodeCount, Ready, Reason,
-    Stock,
+    Amendment, Certificate, Claim, Claimed, Enrolment, Hello, ListEntry, Message, NodeCount, Ready,
+    Reason, Revocation, Stock, amendment,
 };
-use hawser_protocol::{About, Denial, DeviceId, Ending};
+use hawser_protocol::{About, Denial, DeviceId, Ending, V7};
 
 use super::list_gate::{Admission, forgotten};
 use super::lookups::list_from;
 use super::{Sequencer, not_leading};
 use crate::entry::Action;
 use crate::history::Stream;
-use crate::job::{DeviceRequest, ListRequest, Payer, Work};
+use crate::job::{DeviceRequest, GivenBack, ListRequest, Payer, Work};
 use crate::layout::ShardId;
 use crate::origin::{Now, Origin};
 use crate::output::{Output, Purpose, Ticket};
@@ -61,6 +63,7 @@ impl Sequencer {
             Ok(Ready {
                 lost_from_ms: lost.start,
                 lost_until_ms: lost.end,
+                lag_ms: self.renewal_lag_ms(),
                 block_list: differs.then(|| blocks.cloned().unwrap_or_default()),
                 held_ms: Some(self.state.held_ms(id).unwrap_or(0)),
                 time_ms: now.wall_ms,
@@ -126,6 +129,52 @@ impl Sequencer {
         Ok(())
     }
 
+    /// A device can have the authority's revocation only from a list, so that is evidence by itself.
+    pub(super) fn take_amendment(
+        &mut self,
+        origin: Origin,
+        about: About,
+        amendment: Amendment,
+    ) -> Result<(), Denial> {
+        let is_given_back = amendment.signer_key.is_empty() && origin.device != DeviceId::default();
+        match amendment.revoked().filter(|_| is_given_back) {
+            Some(device) => {
+                let amendment = Some(amendment);
+                self.take_back(origin, about, Revocation { device, amendment, ..<_>::default() })
+            }
+            None => self.amend(origin, about, Event::Amended(amendment)),
+        }
+    }
+
+    /// Takes a revocation that a restore or a rollback may have lost. Where there can have been none,
+    /// it is only its amendment.
+    pub(super) fn take_back(
+        &mut self,
+        origin: Origin,
+        about: About,
+        evidence: Revocation,
+    ) -> Result<(), Denial> {
+        if evidence.encoded_len() > 2 * LIST_EVENT_BYTES {
+            return Err(
+                Reason::TooLarge.because("that is more than an amendment and a certificate")
+            );
+        }
+        let amendment = evidence.amendment.clone();
+        let amendment = amendment.filter(|it| it.revoked() == Some(evidence.device));
+        let amendment = amendment.ok_or_else(|| Reason::Malformed.because("it revokes nothing"))?;
+        let shard = self.state.layout.device_shard(evidence.device);
+        let resumed_ms = self.state.resumed_ms(shard).filter(|_| self.versions.in_force >= V7);
+        let target = self.state.device(evidence.device).map(|it| self.state.certificate(it));
+        let mut request = DeviceRequest::list(Event::Amended(amendment), 0, None);
+        if let (DeviceRequest::List(request), Some(target), Some(resumed_ms)) =
+            (&mut request, target, resumed_ms)
+        {
+            request.given_back = Some(GivenBack { evidence, target, resumed_ms });
+        }
+        self.check(origin, about, request);
+        Ok(())
+    }
+
     pub(super) fn stock(
         &mut self,
         origin: Origin,
@@ -172,6 +221,28 @@ impl Sequencer {
             }
         }
         Ok(())
+    }
+
+    /// How far the time may be behind, if the logs can keep a renewal until it has caught up.
+    fn renewal_lag_ms(&self) -> u64 {
+        if self.versions.in_force >= V7 { self.clock_lag_ms } else { 0 }
+    }
+
+    /// The entry that keeps a renewal which is due by the clocks, but not by the log's time.
+    fn early_renewal(&self, shard: ShardId, request: &ListRequest) -> Option<Action> {
+        let Event::Amended(amendment) = &request.event else { return None };
+        let is_renewal = matches!(amendment.action, Some(amendment::Action::Renew(_)));
+        let device = amendment.signer().filter(|_| is_renewal && self.renewal_lag_ms() > 0)?;
+        let due_ms = self.state.account(request.account).device(device)?.renew_from_ms();
+        let time_ms = self.log_time_ms(shard);
+        let made_ms = time_ms.saturating_add(self.renewal_lag_ms());
+        let entry = ListEntry { event: Some(request.event.clone()), ..ListEntry::default() };
+        let entry = entry.encode_to_vec().into();
+        (time_ms < due_ms && due_ms <= made_ms).then_some(Action::KeepRenewal {
+            device,
+            made_ms,
+            entry,
+        })
     }
 
     /// Logs the expiry of some of a shard's devices whose terms are over.
@@ -259,7 +330,10 @@ impl Sequencer {
                     voided_ms,
                     self.now,
                 )? {
-                    Admission::Log => (shard, request.action()),
+                    Admission::Log => (
+                        shard,
+                        self.early_renewal(shard, &request).unwrap_or_else(|| request.action()),
+                    ),
                     Admission::Repeat => {
                         self.answer_listed(origin, *request)?;
                         self.answer_revokers();

@@ -46,8 +46,6 @@ pub enum Mark {
     ApprovedName(GroupId),
     /// A tag of the person from whom the user has accepted a group, if she named one.
     AcceptedFrom(GroupId),
-    /// 1 once a roster has used a group under the name that has this number.
-    RosterName(u64),
 }
 
 impl Mark {
@@ -59,7 +57,6 @@ impl Mark {
             Self::UntoldInvitation(account) => format!("untold invitation/{account}"),
             Self::ApprovedName(group) => format!("approved name/{group}"),
             Self::AcceptedFrom(group) => format!("accepted from/{group}"),
-            Self::RosterName(tag) => format!("roster name/{tag}"),
         }
     }
 }
@@ -219,7 +216,8 @@ pub(super) fn migrate(store: &Store, continuations: Vec<Continuation>) -> Result
 fn conversation(store: &Store, group: GroupId) -> Result<ConversationId, Error> {
     let mut select =
         store.db.prepare_cached("SELECT conversation FROM restarts WHERE group_id = ?")?;
-    let first = select.query_one([group.to_bytes()], |row| row.get(0)).optional()?;
+    let own = ConversationId::of(group).first();
+    let first = select.query_one([own.to_bytes()], |row| row.get(0)).optional()?;
     Ok(ConversationId::of(first.map_or(group, GroupId::from_bytes)))
 }
 

@@ -35,6 +35,7 @@ pub(super) struct Report {
     pub(super) regional_delay: Duration,
     pub(super) peer_traffic: PeerTraffic,
     pub(super) write_limit: Option<f64>,
+    pub(super) device_delay: Duration,
 }
 
 /// All that an edge can say of itself, at one instant.
@@ -46,6 +47,7 @@ pub(super) struct EdgeReport {
     pub(super) certificate_expires_s: u64,
     pub(super) web_certificate: Option<crate::admin::WebCertificate>,
     pub(super) write_limit: Option<f64>,
+    pub(super) device_delay: Duration,
     pub(super) machine: Machine,
 }
 
@@ -92,6 +94,7 @@ struct Inside {
     /// In order of shard.
     rollbacks: Vec<Option<Rollback>>,
     halts: HaltCounts,
+    barred_devices: Vec<String>,
     draining_edges: BTreeSet<String>,
     revoked_edges: BTreeSet<String>,
     node: node::Stats,
@@ -183,6 +186,7 @@ impl Report {
             draining_edges: inside.draining_edges.clone(),
             revoked_edges: inside.revoked_edges.clone(),
             halts: inside.halts,
+            barred_devices: std::mem::take(&mut inside.barred_devices),
             certificate_expires_s: certificate.expires_s(),
             web_certificate: certificate.web_status(address),
             push_key,
@@ -217,6 +221,7 @@ impl Report {
             regional_delay: inside.regional_delay,
             peer_traffic,
             write_limit,
+            device_delay: shared.device_delay(),
         })
     }
 }
@@ -267,6 +272,7 @@ impl Inside {
             nodes: nodes(node, &cluster),
             cluster,
             halts: node.count_halts(),
+            barred_devices: node.barred_devices().iter().map(ToString::to_string).collect(),
             draining_edges: short_names(node.draining_edges()),
             revoked_edges: short_names(&node.decrees().revoked_edges),
             node: node.stats(),
