@@ -1525,6 +1525,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XP3: Reads starved the log on the slowest voter](bugs/xp3-reads-starve-the-log-on-the-slowest-voter.md)
 - [TF1: A device could spin for ever when the relays' disks filled](bugs/tf1-a-device-spun-when-disks-were-full.md)
 - [TK1: A device that enrols beside a sibling is not told of it](bugs/tk1-a-device-that-enrols-misses-a-siblings-entry.md)
+- [TK2: A direct conversation that was only found comes to be listed](bugs/tk2-a-conversation-that-was-only-found-is-listed.md)
 - [XK3: A device in use can expire while the cluster's time lags](bugs/xk3-a-device-in-use-can-expire-while-the-clusters.md)
 - [YR2: A revocation whose signer the backup lacks stays lost](bugs/yr2-a-revocation-whose-signer-is-lost-stays-lost.md)
 - [VR4: `disappear` and `--once` keys are lost when a handle is invited again](bugs/vr4-disappear-is-lost-for-a-handle-that-is-invited-again.md)
