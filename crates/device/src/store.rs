@@ -194,6 +194,8 @@ pub(crate) enum Part {
     Unadded,
     /// And who had been in the frozen one for longest.
     Elders,
+    /// The last people to have gone.
+    Struck,
 }
 
 /// The first byte of every key that a driver may

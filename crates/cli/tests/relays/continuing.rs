@@ -4,6 +4,7 @@ use crate::backups::{enrol, lose_and_restore, people};
 use crate::fleet::Fleet;
 use crate::member::{Member, said, text};
 use crate::restarting::{has_read, invited_again};
+use crate::rollback::copy_folders;
 
 /// Bug VR4.
 #[test]
@@ -176,4 +177,24 @@ fn and_his_leave_holds() {
     ana.ok(&["send", "Dock", "after"]);
     assert_eq!(people(&ana, "Dock"), "ana eve");
     assert!(!has_read(&cy, "after"));
+}
+
+/// Bug UO5. The others have since gone on to a later epoch than his, on another branch.
+#[test]
+fn a_member_whose_removal_of_somebody_was_rolled_back_sends_nothing_to_her_after_a_restart() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, cy, eve] = ["ana", "cy", "eve"].map(|it| Member::enrol(&fleet, it, 0));
+    ana.ok(&["create", "Dock", "cy", "eve"]);
+    ana.ok(&["policy", "Dock", "--promote=cy"]);
+    cy.ok(&["accept", &ana.id("Dock")]);
+    copy_folders(&mut fleet, &[0], "data", "image");
+    cy.ok(&["remove", "Dock", "eve"]);
+    copy_folders(&mut fleet, &[0], "image", "data");
+    (0..3).for_each(|_| drop(ana.ok(&["rotate", "Dock"])));
+    fleet.admin(&["backup", "people"]);
+    lose_and_restore(&mut fleet, "people");
+    restart_anyway(&ana);
+    cy.ok(&["status"]);
+    cy.fails(&["send", "Dock", "gate code", "--timeout=5s"], 4, "eve was no longer in this group");
+    assert!(!has_read(&eve, "gate code"));
 }

@@ -253,9 +253,10 @@ impl Device {
             let (devices, people) = legacy.leavers();
             let founder = founder.filter(|_| proved.is_some());
             let suspects = legacy.suspects_in((&successor, epoch), founder.as_ref(), &self.cx);
+            let is_sure = proved.is_some() && epoch <= legacy.epoch();
             self.tell(id, |group, cx| {
                 group.cast_out(devices, people, cx);
-                group.suspect(suspects, proved.is_some(), cx);
+                group.suspect(suspects, is_sure, cx);
             });
         }
         proved.map(|_| old)

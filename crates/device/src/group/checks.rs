@@ -12,6 +12,7 @@ pub(super) mod senders;
 pub(super) mod seniority;
 pub(super) mod skips;
 mod standing_block;
+pub(super) mod struck;
 pub(super) mod unlisted;
 pub(super) mod unverified_rejoin;
 
@@ -27,6 +28,7 @@ use ousted::Ousted;
 use provenance::{CHECKED_EXTENSION, Passed, Provenance};
 use recheck::Recheck;
 use standing_block::BlockCheck;
+use struck::Struck;
 
 /// The questions about the members that the nodes must answer before anything is encrypted, and
 /// what the device remembers in order to judge whom it seats. All of it outlasts the keys.
@@ -36,6 +38,7 @@ pub(super) struct MemberChecks {
     provenance: Option<Box<Provenance>>,
     recheck: Recheck,
     ousted: Option<Ousted>,
+    pub(super) struck: Struck,
     /// Questions of other kinds, for which no message waits.
     pub(super) gap: GapCheck,
     pub(super) block: BlockCheck,
@@ -68,10 +71,12 @@ impl MemberChecks {
     /// It no longer does.
     pub(super) fn leave_log(&mut self, cx: &mut Scope) {
         self.ousted.take().inspect(|_| cx.touch(Part::Ousted));
+        self.struck.forget(cx);
     }
 
     pub(super) fn note_commit(&mut self, verdict: &Verdict, before: &Roster, cx: &mut Scope) {
         self.ousted.iter_mut().for_each(|it| it.note(verdict, before, cx));
+        self.struck.note(verdict, cx);
         self.provenance.iter_mut().for_each(|it| it.note_commit(verdict, cx));
     }
 
@@ -153,6 +158,7 @@ impl MemberChecks {
             Part::Vouchers => self.provenance.as_ref().map(|it| it.save_vouchers()),
             Part::Recheck => self.recheck.save(),
             Part::GapCheck => self.gap.save(),
+            Part::Struck => self.struck.save(),
             Part::Ousted => self.ousted.as_ref().map(encode),
             _ => None,
         }
@@ -170,6 +176,7 @@ impl MemberChecks {
             }
             Part::Recheck => self.recheck = decode(value)?,
             Part::GapCheck => self.gap = decode(value)?,
+            Part::Struck => self.struck = decode(value)?,
             Part::Ousted => self.ousted = Some(decode(value)?),
             _ => return Err(LoadError::Damaged),
         }

@@ -57,7 +57,8 @@ impl Group {
             | Part::Vouchers
             | Part::Recheck
             | Part::GapCheck
-            | Part::Ousted => self.checks.save(part),
+            | Part::Ousted
+            | Part::Struck => self.checks.save(part),
 
             Part::Known => self.doubt.save(),
             Part::Epochs(_)
@@ -206,7 +207,8 @@ impl Group {
                 | Part::Vouchers
                 | Part::Recheck
                 | Part::GapCheck
-                | Part::Ousted => group.checks.load(part, value)?,
+                | Part::Ousted
+                | Part::Struck => group.checks.load(part, value)?,
                 Part::EarlyGap => {}
 
                 Part::Known => group.doubt = TreeDoubt::load(value)?,

@@ -15,6 +15,7 @@ use crate::base::peer::{Peer, Person};
 use crate::base::restart::{RestartPlan, Suspicion};
 use crate::context::{Context, Scope};
 use crate::group::checks::ousted::Ousted;
+use crate::group::checks::struck::Struck;
 use crate::trust::roster::Roster;
 
 /// For how many people a restart keeps the order of standing.
@@ -30,6 +31,7 @@ pub(crate) struct Legacy<'a> {
     /// And those who had been in that one for longest.
     pub(in crate::group) elders: &'a [AccountId],
     pub(in crate::group) ousted: Option<&'a Ousted>,
+    pub(in crate::group) struck: &'a Struck,
 }
 
 /// What a restarted group begins with.
@@ -150,16 +152,16 @@ impl Legacy<'_> {
             let why = if !is_carried(&peer) || peer.account == cx.identity.account() {
                 None
             } else if !old.roll().contains(peer.account) {
-                (founder.is_some() || epoch < old.epoch()).then_some(Suspicion::RemovedPerson)
+                // Whoever had read further may know of additions that this device has missed.
+                let is_known = epoch < old.epoch() + u64::from(founder.is_some());
+                (is_known || self.struck.contains(peer.account)).then_some(Suspicion::RemovedPerson)
             } else {
                 // A later commit may have seated a new device of somebody who belongs.
                 (since(peer.device) == Some(1) && is_out()).then_some(Suspicion::RemovedDevice)
             };
             Some((peer, why?))
         };
-        // A founder who had read further may know of additions that this device has missed.
-        let everyone = (epoch <= old.epoch()).then(|| new.everyone()).into_iter().flatten();
-        let mut suspects = Vec::from_iter(everyone.filter_map(judge));
+        let mut suspects = Vec::from_iter(new.everyone().filter_map(judge));
         // A second restart answers nothing.
         suspects.extend(self.suspects.iter().filter(|it| is_carried(&it.0)).cloned());
         if let Some(founder) = founder
@@ -176,15 +178,19 @@ impl Legacy<'_> {
     fn may_have_gone(&self, certificate: &Certificate, epoch: u64, cx: &Context) -> bool {
         let (old, device, grant) = (self.roster, certificate.device(), &certificate.grant);
         let Some(place) = old.roll().place(grant.account) else { return true };
-        let was_seen =
-            self.ousted.is_some_and(|it| it.contains(device)) || cx.revoked.contains(&device);
+        let was_seen = self.ousted.is_some_and(|it| it.contains(device));
         let has_seen_all = self.ousted.is_some()
             && place.since <= epoch
             && old.member(cx.id).is_some_and(|it| it.since().0 <= epoch);
         let restored_ms = Some(cx.revoked.lost_until_ms()).filter(|it| *it > 0);
         let is_new = place.next_serial <= grant.serial
             || restored_ms.is_some_and(|it| it <= grant.issued_ms());
-        !old.contains(device) && epoch < old.epoch() && (was_seen || !(has_seen_all || is_new))
+        let is_unexplained = epoch < old.epoch() && !(has_seen_all || is_new);
+        !old.contains(device) && (was_seen || is_unexplained)
+    }
+
+    pub(crate) fn epoch(&self) -> u64 {
+        self.roster.epoch()
     }
 
     /// The people of longest standing, in order, through any number of restarts.

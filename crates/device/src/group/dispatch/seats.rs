@@ -568,7 +568,15 @@ impl Group {
         let (roster, suspects) = (self.roster()?, self.seats.suspects.members());
         let elders = self.seats.continuation.elders.as_deref().unwrap_or_default();
         let (removals, intents, ousted) = (&self.removals, &self.intents, self.checks.ousted());
-        Some(Legacy { roster, removals, intents, suspects, elders, ousted })
+        Some(Legacy {
+            roster,
+            removals,
+            intents,
+            suspects,
+            elders,
+            ousted,
+            struck: &self.checks.struck,
+        })
     }
 
     /// Whether the user has asked for a restart.
