@@ -446,6 +446,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [BR1: A restart brings back somebody whose removal no connected device saw](bugs/br1-a-restart-misses-an-unwitnessed-removal.md)
 - [YW1: An edit that adds a mention wakes no closed app](bugs/yw1-an-edit-that-adds-a-mention-wakes-no-closed-app.md)
 - [TF2: A maker's own data keeps a location](bugs/tf2-a-makers-own-data-keeps-a-location.md)
+- [UO6: A restart passed over somebody's second phone for good](bugs/uo6-a-restart-passes-over-a-second-phone.md)
 
 ### Fixed
 
@@ -1536,3 +1537,4 @@ Each says whether a fix has been tried since `414cbc76`.
 - [UO2: A restart added a lost handle's new owner, and said that it had not](bugs/uo2-a-restart-added-a-lost-handles-new-owner.md)
 - [UO3: After one backup was restored twice, a group could be restarted again](bugs/uo3-a-group-could-be-restarted-twice.md)
 - [UO4: A restart cast out whoever had got a phone while the group was frozen](bugs/uo4-a-restart-cast-out-whoever-had-got-a-phone.md)
+- [UO5: After a rollback and a restore, a member who saw somebody go sent to her](bugs/uo5-a-restart-brought-back-somebody-after-a-rollback.md)

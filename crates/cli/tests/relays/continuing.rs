@@ -198,3 +198,39 @@ fn a_member_whose_removal_of_somebody_was_rolled_back_sends_nothing_to_her_after
     cy.fails(&["send", "Dock", "gate code", "--timeout=5s"], 4, "eve was no longer in this group");
     assert!(!has_read(&eve, "gate code"));
 }
+
+/// Eve has enrolled a second phone, which Ana has not seen seated when she restarts their group.
+fn restart_without_a_second_phone(is_seated: bool) -> (Fleet, [Member; 3]) {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, eve] = ["ana", "eve"].map(|it| Member::enrol(&fleet, it, 0));
+    ana.ok(&["create", "Dock", "eve"]);
+    eve.ok(&["accept", &ana.id("Dock")]);
+    let (phone, _) = enrol(&fleet, "phone", &fleet.invite(&["eve"]).to_code());
+    is_seated.then(|| eve.ok(&["send", "Dock", "before"]));
+    fleet.admin(&["backup", "people"]);
+    lose_and_restore(&mut fleet, "people");
+    ana.ok(&["restart", "Dock"]);
+    (fleet, [ana, eve, phone])
+}
+
+/// Bug UO6.
+#[test]
+fn a_second_phone_that_a_restart_has_passed_over_is_added_by_the_first() {
+    for is_seated in [false, true] {
+        let (_fleet, [ana, eve, phone]) = restart_without_a_second_phone(is_seated);
+        eve.ok(&["status"]);
+        eve.ok(&["send", "Dock", "from eve"]);
+        ana.ok(&["send", "Dock", "from ana"]);
+        assert!(has_read(&phone, "from eve") && has_read(&phone, "from ana"));
+    }
+}
+
+/// Open bug UO6.
+#[test]
+#[should_panic(expected = "it passes her phone by")]
+fn and_gets_what_is_sent_before_the_first_has_connected() {
+    let (_fleet, [ana, eve, phone]) = restart_without_a_second_phone(false);
+    ana.ok(&["send", "Dock", "from ana"]);
+    eve.ok(&["send", "Dock", "from eve"]);
+    assert!(has_read(&phone, "from ana"), "it passes her phone by");
+}

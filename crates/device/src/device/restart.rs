@@ -152,6 +152,7 @@ impl Device {
             .ok()?;
         self.tell(id, |group, cx| group.inherit(&heir, cx));
         self.pass_on_standing(old, id);
+        self.seat_siblings(old, id);
         self.tell(old, |group, cx| {
             group.hand_on_removals(|_| false, cx);
             group.give_way(id, heir.left_out, cx);
@@ -314,7 +315,27 @@ impl Device {
             }
         });
         self.pass_on_standing(old, id);
+        if named.predecessor == old {
+            self.seat_siblings(old, id);
+        }
         self.replace(old, id);
+        Some(())
+    }
+
+    /// Adds those of the user's other devices that the restarter had not seen seated. The relays offer no
+    /// seat to one from before the restore, as they cannot tell it from one that had gone.
+    fn seat_siblings(&mut self, old: GroupId, id: GroupId) -> Option<()> {
+        let (legacy, new) = (self.groups[&old].legacy()?, self.group(id)?);
+        new.seated_in(self.id()).filter(|it| *it <= 1)?;
+        let owed = self.heirs().filter(|it| {
+            it.enrolled_ms < self.cx.revoked.lost_until_ms()
+                && it.sponsor.is_none()
+                && !new.is_staying(it.id)
+                && legacy.owes_seat(it, id.continued_epoch(), &self.cx)
+        });
+        for other in Vec::from_iter(owed.map(|it| it.id)) {
+            self.tell(id, |group, cx| _ = group.add_sibling(other, cx));
+        }
         Some(())
     }
 

@@ -114,7 +114,7 @@ impl Device {
     }
 
     /// The person's other devices, but for any that is being revoked or cannot be trusted.
-    pub(super) fn heirs(&self) -> impl Iterator<Item = &ListedDevice> {
+    pub(in crate::device) fn heirs(&self) -> impl Iterator<Item = &ListedDevice> {
         let revoked = &self.cx.revoked;
         self.device_list().valid_devices().filter(|it| {
             !self.is_revoking(it.id)

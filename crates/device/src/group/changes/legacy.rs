@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hawser_protocol::restart::Fact;
 use hawser_protocol::wire::last_known::Roll;
 use hawser_protocol::wire::{Certificate, Policy, RestartPermit, Who};
-use hawser_protocol::{AccountId, DeviceId};
+use hawser_protocol::{AccountId, DeviceId, ListedDevice};
 
 use super::intents::Intents;
 use super::pending_removals::PendingRemovals;
@@ -187,6 +187,17 @@ impl Legacy<'_> {
             || restored_ms.is_some_and(|it| it <= grant.issued_ms());
         let is_unexplained = epoch < old.epoch() && !(has_seen_all || is_new);
         !old.contains(device) && (was_seen || is_unexplained)
+    }
+
+    /// Whether a restart from this epoch has left a device out only because it had yet to be seated then.
+    pub(crate) fn owes_seat(&self, device: &ListedDevice, epoch: u64, cx: &Context) -> bool {
+        let is_going = self.removals.is_departing(device.id)
+            || self.intents.going().any(|it| it == Fact::Seat(device.id).code());
+        let is_later = match self.roster.member(device.id) {
+            Some(member) => member.since().0 > epoch,
+            None => self.roster.roll().is_due(&device.certificate.grant, cx.log_ms()),
+        };
+        epoch <= self.epoch() && is_later && !is_going
     }
 
     pub(crate) fn epoch(&self) -> u64 {
