@@ -84,6 +84,21 @@ impl Client {
         self.wait_while(Siblings::is_behind).await
     }
 
+    /// See [`Siblings::has_used_name`]. [Hear the siblings](Self::hear_siblings) first.
+    pub async fn has_used_name(&self, name: &str) -> Result<bool, Error> {
+        let name = name.to_owned();
+        self.handle.command(move |session, _| Ok(session.siblings.has_used_name(&name))).await
+    }
+
+    /// See [`Siblings::note_used_name`].
+    pub async fn note_used_names(&self, names: Vec<String>) -> Result<(), Error> {
+        let noting = self.handle.command(move |session, _| {
+            names.iter().for_each(|it| session.siblings.note_used_name(it));
+            Ok(())
+        });
+        noting.await
+    }
+
     /// See [`Siblings::seatless`].
     pub async fn seatless(&self) -> Result<BTreeMap<GroupId, Title>, Error> {
         self.handle.command(|session, _| Ok(session.siblings.seatless(&session.device))).await
@@ -116,6 +131,11 @@ impl Client {
                 return Ok(messages);
             }
             let step = self.handle.command(move |session, store| {
+                if let Some(file) =
+                    backup.poll_copy().map(|it| store.whole_copy(it)).transpose()?.flatten()
+                {
+                    backup.handle_copy(&file);
+                }
                 let store = &mut EarlierStore::new(store, session.device.person());
                 Ok((backup.advance(&session.device, &session.siblings, store)?, backup))
             });
@@ -146,12 +166,15 @@ impl Client {
             let bytes = restore.poll_read().map(&mut read).transpose()?;
             let step = self.handle.command(move |session, store| {
                 bytes.map_or(Ok(()), |it| restore.handle_read(&it))?;
-                let (store, now_ms) =
+                let (earlier, now_ms) =
                     (&mut EarlierStore::new(store, session.device.person()), session.now_ms());
-                Ok((
-                    restore.advance(&session.device, &mut session.siblings, store, now_ms)?,
-                    restore,
-                ))
+                let imported =
+                    restore.advance(&session.device, &mut session.siblings, earlier, now_ms)?;
+                restore
+                    .take_copy()
+                    .map(|(at, file)| store.keep_whole_copy(at, &file))
+                    .transpose()?;
+                Ok((imported, restore))
             });
             match step.await? {
                 (Some(imported), _) => return Ok(imported),
