@@ -42,6 +42,8 @@ pub(crate) struct Fleet {
     pub(crate) dir: TempDir,
     /// What every relay and member is started with.
     pub(crate) environment: Vec<(&'static str, PathBuf)>,
+    /// The same for `hawser admin`.
+    pub(crate) operators_environment: Vec<(&'static str, PathBuf)>,
     tables: String,
     confirms_leaps: bool,
     /// The handles that have an account.
@@ -70,13 +72,15 @@ impl Fleet {
             Command::new(HAWSER).args(["init", "--name=test"]).arg(dir.path()).args(nodes).output();
         assert!(init.as_ref().unwrap().status.success(), "{init:?}");
         let federation = Federation::load(&dir.path().join("federation.toml")).unwrap();
-        let (environment, processes, invited, confirms_leaps) = Default::default();
+        let (environment, processes, invited, confirms_leaps, operators_environment) =
+            Default::default();
         let mut fleet = Self {
             federation,
             dir,
             environment,
             tables: tables.into(),
             confirms_leaps,
+            operators_environment,
             host,
             processes,
             invited,
@@ -90,8 +94,19 @@ impl Fleet {
         let host = Ipv4Addr::from_bits(NEXT_HOST.fetch_add(1, Ordering::Relaxed)).to_string();
         let federation = Federation::load(&dir.path().join("federation.toml")).unwrap();
         let processes = federation.nodes.iter().map(|_| None).collect();
-        let (environment, tables, invited, confirms_leaps) = Default::default();
-        Self { federation, dir, environment, tables, confirms_leaps, host, processes, invited }
+        let (environment, tables, invited, confirms_leaps, operators_environment) =
+            Default::default();
+        Self {
+            federation,
+            dir,
+            environment,
+            tables,
+            confirms_leaps,
+            operators_environment,
+            host,
+            processes,
+            invited,
+        }
     }
 
     fn configure(&mut self, node: usize) {
@@ -230,6 +245,7 @@ impl Fleet {
         let mut command = Command::new("timeout");
         command.args([&(3 * TIMEOUT).as_secs().to_string(), HAWSER, "admin"]).args(args);
         command.env_remove("HAWSER_FEDERATION").current_dir(&self.dir);
+        command.envs(self.operators_environment.clone());
         command
     }
 

@@ -174,11 +174,7 @@ fn a_cluster_that_was_down_for_days_resumes_at_the_operators_word() {
     fleet.skip_to(2.0);
     (0..3).for_each(|node| fleet.launch(node));
     await_expiry(&fleet);
-    // The command's own clock has not been moved, so it needs the time that the nodes agree on.
-    let tomorrow_ms =
-        std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 86_400_000;
-    let knows_time = |node| fleet.status(node)["time_ms"].as_u64() > Some(tomorrow_ms);
-    eventually("the time", || (0..3).all(knows_time).then_some(()));
+    fleet.operators_environment = fleet.environment.clone();
     // Bug K4. A folder that has missed a change cannot tell these from old images.
     fleet.admin_refuses(&["resume", "--cancel-invitations"], "give that with --last-ran");
     let later = ["resume", "--cancel-invitations", "--last-ran", &day(2)];
