@@ -7,5 +7,6 @@ mod backlog;
 mod consent;
 mod direct;
 mod records;
+mod restarts;
 mod seats;
 mod sending;
