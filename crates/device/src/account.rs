@@ -278,11 +278,8 @@ impl OwnAccount {
     /// If the relays' time lags, it goes by its own clock, as far as theirs bear that out.
     fn is_renewal_due(&self, cx: &Context) -> bool {
         let time_ms = cx.now_ms.clamp(cx.log_ms(), cx.log_ms().saturating_add(cx.link.lag_ms));
-        !self.is_renewal_refused && self.is_due_at(time_ms, cx)
-    }
-
-    fn is_due_at(&self, time_ms: u64, cx: &Context) -> bool {
-        self.list.device(cx.id).is_some_and(|it| it.renew_from_ms() <= time_ms)
+        let is_due = |device: &ListedDevice| device.renew_from_ms() <= time_ms;
+        !self.is_renewal_refused && self.list.device(cx.id).is_some_and(is_due)
     }
 
     /// Takes some of the list. If that does not fit what the device has, it asks for the whole.
@@ -468,10 +465,13 @@ impl OwnAccount {
         // No honest relay refuses a valid device that, and whoever asked may no longer be listening.
         let is_due = matches!(self.sent, Some((Action::Revoke(device), number))
             if number == refusal.number && self.list.device(device).is_some());
-        // The lag may have ended with the clocks going back.
-        let is_early = matches!(self.sent, Some((Action::Renew(_), number))
-            if number == refusal.number && !self.is_due_at(cx.log_ms(), cx));
-        if is_due || !(denial.reason.is_final() || is_early) {
+        // The relays have kept it, or their lag has ended. The next is due by their own time.
+        if matches!(self.sent, Some((Action::Renew(_), number)) if number == refusal.number)
+            && std::mem::take(&mut cx.link.lag_ms) > 0
+        {
+            return self.answered();
+        }
+        if is_due || !denial.reason.is_final() {
             return cx.put_off(refusal, &mut self.repeat);
         }
         if self.is_asking(refusal.number) {

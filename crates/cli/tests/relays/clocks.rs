@@ -233,3 +233,19 @@ fn a_device_that_was_used_while_the_time_lagged_does_not_expire() {
     eventually("the renewal", || (days() == 8).then_some(()));
     bram.ok(&["create", "Quay"]);
 }
+
+/// Bug SR1. The term is short, so that two of them pass.
+#[test]
+fn a_device_that_stays_connected_while_the_time_lags_goes_on_renewing() {
+    let fleet = fleet().with_wrong_clock().launched();
+    let [bram, operator] = ["bram", "operator"].map(|it| Member::at(&fleet, it));
+    await_clocks(&fleet, 3);
+    bram.ok(&["enrol", &fleet.invite(&["bram", "--valid-for=30s"]).to_code()]);
+    bram.ok(&["create", "Quay"]);
+    let _connected = bram.spawn(&["read", "Quay", "--follow"]);
+    let ms =
+        |name| operator.ok(&["admin", "person", "bram"])[0]["devices"][0][name].as_u64().unwrap();
+    eventually("two renewals", || {
+        (ms("valid_until_ms") > ms("enrolled_ms") + 55_000).then_some(())
+    });
+}
