@@ -83,6 +83,7 @@ fn person(authority: &Authority, handle: &str, time_ms: u64) -> Result<SavedAcco
     let (device, key_package) = (device.device(), KEY_PACKAGE.into());
     Ok(SavedAccount {
         bars: Vec::new(),
+        renewals: Vec::new(),
         subscribers: Vec::new(),
         list: DeviceList { account: account.id(), from: 0, entries: account.entries().into() },
         skeleton: handle::skeleton(handle),

@@ -213,9 +213,24 @@ fn an_invitation_works_although_the_clusters_time_is_ahead_by_more_than_its_life
     Member::enrol(&fleet, "ben", 0);
 }
 
-/// Bug XK3. Both have terms of five days, and only Bram uses his phone on the third.
+/// Bug XK3.
 #[test]
 fn a_device_that_was_used_while_the_time_lagged_does_not_expire() {
+    use_a_device_while_the_time_lags(restart);
+}
+
+/// Bug SR4.
+#[test]
+fn nor_does_it_after_a_restore() {
+    use_a_device_while_the_time_lags(|fleet| {
+        fleet.operators_environment = fleet.environment.clone();
+        fleet.admin(&["backup", "people"]);
+        crate::backups::lose_and_restore(fleet, "people");
+    });
+}
+
+/// Both have terms of five days, and only Bram uses his phone on the third.
+fn use_a_device_while_the_time_lags(then: fn(&mut Fleet)) {
     let mut fleet = fleet().with_wrong_clock().launched();
     let [ada, bram, operator] = ["ada", "bram", "operator"].map(|it| Member::at(&fleet, it));
     for (member, name) in [(&ada, "ada"), (&bram, "bram")] {
@@ -224,7 +239,7 @@ fn a_device_that_was_used_while_the_time_lagged_does_not_expire() {
     await_clocks(&fleet, 3);
     bram.ok(&["status"]);
     operator.ok(&["admin", "confirm-time"]);
-    restart(&mut fleet);
+    then(&mut fleet);
     await_clocks(&fleet, 6);
     operator.ok(&["admin", "confirm-time"]);
     let device = |name| operator.ok(&["admin", "person", name])[0]["devices"][0].take();

@@ -104,6 +104,10 @@ impl Sequencer {
         });
         SavedAccount {
             subscribers: subscribers.collect(),
+            renewals: account
+                .valid_devices()
+                .filter_map(|it| self.state.directory(id).kept_renewal(it.id))
+                .collect(),
             bars: account
                 .valid_devices()
                 .filter_map(|it| self.state.directory(id).bar_of(it.id))

@@ -205,6 +205,9 @@ impl StateMachine {
                 let last = saved.list.entries.last().and_then(|it| ListEntry::decode(&it[..]).ok());
                 restoration.saved_ms = last.map_or(0, |it| it.time_ms).max(restoration.saved_ms);
                 saved.bars.iter().for_each(|it| shard.directory.bar(it, time_ms));
+                for it in &saved.renewals {
+                    shard.directory.keep_renewal(it.device, it.made_ms, &it.entry);
+                }
                 saved.subscribers.iter().for_each(|it| push.restore(it, time_ms));
             }
             saved

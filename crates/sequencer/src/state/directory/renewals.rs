@@ -4,7 +4,7 @@
 //! devices would expire when the time caught up. Each is kept, and appended in the place of that expiry.
 
 use bytes::Bytes;
-use hawser_protocol::wire::{ListEntry, Message};
+use hawser_protocol::wire::{KeptRenewal, ListEntry, Message};
 use hawser_protocol::{AccountId, DeviceId};
 
 use super::{Appended, Directory};
@@ -14,6 +14,11 @@ use crate::paged_map::PagedMap;
 pub(crate) type KeptRenewals = PagedMap<DeviceId, (u64, Bytes)>;
 
 impl Directory {
+    pub(crate) fn kept_renewal(&self, device: DeviceId) -> Option<KeptRenewal> {
+        let (made_ms, entry) = self.renewals.get(&device)?.clone();
+        Some(KeptRenewal { device, made_ms, entry })
+    }
+
     pub(in crate::state) fn keep_renewal(&mut self, id: DeviceId, made_ms: u64, entry: &[u8]) {
         if self.device(id).is_some_and(|it| it.ended.is_none()) {
             self.renewals.insert(id, (made_ms, Bytes::copy_from_slice(entry)));
