@@ -1,6 +1,6 @@
 # An invitation had expired when it was made
 
-Bug: TR3
+Bug: TR3, SR3
 
 Found by: a lead from the test of the fixes to restarts and revocations.
 
@@ -8,6 +8,6 @@ Found by: a lead from the test of the fixes to restarts and revocations.
 
 **Cause.** Its life was counted from the operator's clock, and is judged by the cluster's time. Clerks and links go by that already.
 
-**Fix.** The lead is added to its life. Its date of issue stays the operator's, so that a voiding still covers it.
+**Fix.** The lead is added to its life. Its date of issue stays the operator's, so that a voiding still covers it. No code outlasts its device's first term, so one whose `--valid-for` is within the lead is refused (SR3, which the test of this fix found).
 
 **Test.** `an_invitation_works_although_the_clusters_time_is_ahead_by_more_than_its_life`.

@@ -121,6 +121,13 @@ impl Accounts {
         let now_ms = millis(SystemTime::UNIX_EPOCH.elapsed()?);
         // It runs out by the cluster's time, which never goes back after clocks that were ahead.
         let lead_ms = view.time_ms.saturating_sub(now_ms);
+        ensure!(
+            lead_ms < 60_000 || lead_ms < millis(invitee.valid_for),
+            usage(format!(
+                "the cluster's time is ahead, at {}, so this code would have expired. Give a longer --valid-for",
+                date(view.time_ms)
+            ))
+        );
         let terms = Terms {
             enrol_within_ms: millis(invitee.expires_in).saturating_add(lead_ms),
             term_ms: millis(invitee.valid_for),

@@ -211,6 +211,10 @@ fn an_invitation_works_although_the_clusters_time_is_ahead_by_more_than_its_life
     Member::enrol(&fleet, "ana", 0);
     fleet.skip_to(0.0);
     Member::enrol(&fleet, "ben", 0);
+    // Bug SR3. A code lasts no longer than its device's first term.
+    let output = fleet.hawser(&["invite", "cy", "--valid-for=5days"]);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("a longer --valid-for"), "{output:?}");
+    assert_eq!(output.status.code(), Some(2));
 }
 
 /// Bug XK3.
