@@ -1542,3 +1542,5 @@ Each says whether a fix has been tried since `414cbc76`.
 - [TH1: A conversation's earlier groups were read in reverse](bugs/th1-earlier-generations-are-read-in-reverse.md)
 - [UC1: In a large group, a slow admin's own commit never won](bugs/uc1-a-slow-admins-commit-never-won.md)
 - [UW7: A roster made a twin of a renamed group that was made by hand](bugs/uw7-a-roster-made-a-twin-of-a-group-that-was-made-by-hand.md)
+- [SR1: A renewal that was kept for a lag was its connection's last](bugs/sr1-a-kept-renewal-was-a-connections-last.md)
+- [SR4: A backup lacked the renewals that were kept for a lag](bugs/sr4-a-backup-lacked-kept-renewals.md)

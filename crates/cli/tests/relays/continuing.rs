@@ -74,6 +74,21 @@ fn the_member_of_longest_standing_succeeds_an_admin_who_leaves_a_restarted_group
     }
 }
 
+/// Bug SR5.
+#[test]
+fn also_if_she_has_yet_to_read_that_she_is_the_last() {
+    succeed(1, |fleet, boss, groups| {
+        let co = Member::enrol(fleet, "co", 0);
+        for group in groups {
+            boss.ok(&["add", group, "co"]);
+            boss.ok(&["policy", group, "--promote=co"]);
+            let id = text(&boss.ok(&["show", group])[0]["group"]).to_owned();
+            ["accept", "leave"].iter().for_each(|it| drop(co.ok(&[it, &id])));
+            boss.ok(&["leave", &id]);
+        }
+    });
+}
+
 /// Open bug WO2. Her own device does nothing, and the others' must all reach the same answer.
 #[test]
 #[should_panic(expected = "a newcomer succeeds")]

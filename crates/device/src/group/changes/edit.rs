@@ -171,9 +171,8 @@ impl Edit {
                     .any(|((text, old), new)| old != new && text.is_some_and(|it| !it.matches(new)))
             }
             Self::Whole(policy) => policy != after.policy(),
-            Self::Succession | Self::Successor(_) | Self::Elder { .. } => {
-                self.holds_in(before) && !self.holds_in(after)
-            }
+            Self::Succession | Self::Successor(_) => self.holds_in(before) && !self.holds_in(after),
+            Self::Elder { .. } => false,
             Self::Parts { rules: requested, promote, demote } => {
                 let mut rules = requested.iter().zip(rules(before).into_iter().zip(rules(after)));
                 let (old, new) = (admins(before), admins(after));

@@ -231,8 +231,12 @@ impl Group {
     /// Members take all whom a restart has seated for equals, so the last admin names her successor herself.
     fn promote_elder(&mut self, cx: &mut Scope) {
         let Some(elders) = self.seats.continuation.elders.clone() else { return };
-        let edit = Edit::Elder { leaver: cx.device.identity.account(), elders };
-        if self.roster().is_some_and(|it| !edit.holds_in(it)) && !self.is_leaving(cx.device.id) {
+        let leaver = cx.device.identity.account();
+        // Only the backlog shows whether she is the last.
+        if self.roster().is_some_and(|it| it.policy().is_admin(leaver))
+            && !self.is_leaving(cx.device.id)
+        {
+            let edit = Edit::Elder { leaver, elders };
             let asked = self.position_of(false, cx);
             self.intents.push(IntentKind::Policy(edit), asked, self.outbox.last_id(), cx);
         }

@@ -6,6 +6,7 @@ use hawser_protocol::DeviceId;
 
 use super::{IntentKind, Pending};
 use crate::base::event::MessageId;
+use crate::group::changes::edit::Edit;
 use crate::trust::roster::Roster;
 
 impl Pending {
@@ -53,6 +54,10 @@ impl Pending {
     ) -> bool {
         if succeeds && !matches!(self.aim, IntentKind::Leave | IntentKind::Rotate) {
             return true;
+        }
+        // Who is the last admin is known only once all who are going have gone.
+        if matches!(self.aim, IntentKind::Policy(Edit::Elder { .. })) {
+            return !departing.is_empty();
         }
         let mut going = departing.iter().filter_map(|device| roster.peer(*device));
         self.entrants().is_some_and(|entrants| going.any(|peer| entrants.names(&peer)))
