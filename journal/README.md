@@ -441,6 +441,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [BR1: A restart brings back somebody whose removal no connected device saw](bugs/br1-a-restart-misses-an-unwitnessed-removal.md)
 - [YW1: An edit that adds a mention wakes no closed app](bugs/yw1-an-edit-that-adds-a-mention-wakes-no-closed-app.md)
 - [TF2: A maker's own data keeps a location](bugs/tf2-a-makers-own-data-keeps-a-location.md)
+- [UO6: A restart passed over somebody's second phone for good](bugs/uo6-a-restart-passes-over-a-second-phone.md)
 
 ### Fixed
 
@@ -1536,6 +1537,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [UO2: A restart added a lost handle's new owner, and said that it had not](bugs/uo2-a-restart-added-a-lost-handles-new-owner.md)
 - [UO3: After one backup was restored twice, a group could be restarted again](bugs/uo3-a-group-could-be-restarted-twice.md)
 - [UO4: A restart cast out whoever had got a phone while the group was frozen](bugs/uo4-a-restart-cast-out-whoever-had-got-a-phone.md)
+- [UO5: After a rollback and a restore, a member who saw somebody go sent to her](bugs/uo5-a-restart-brought-back-somebody-after-a-rollback.md)
 - [VP9: A message that waited as `blocked` held up a link](bugs/vp9-a-blocked-message-holds-up-a-link.md)
 - [VP1, VP2, VP3, VP4, VP8, UW1, UW2, UW3, UW4, UW5: A restored phone was not always corrected](bugs/vp1-a-restored-phone-is-not-always-corrected.md)
 - [YP6: A backup had no copies of files](bugs/yp6-a-backup-has-no-files.md)
@@ -1544,3 +1546,5 @@ Each says whether a fix has been tried since `414cbc76`.
 - [UW7: A roster made a twin of a renamed group that was made by hand](bugs/uw7-a-roster-made-a-twin-of-a-group-that-was-made-by-hand.md)
 - [UW8: A direct conversation's first id found no message to change](bugs/uw8-a-conversations-first-id-found-no-message-to-change.md)
 - [UW9: A departing device never caught up once its sibling was revoked](bugs/uw9-a-departing-device-kept-asking-for-a-removal.md)
+- [SR1: A renewal that was kept for a lag was its connection's last](bugs/sr1-a-kept-renewal-was-a-connections-last.md)
+- [SR4: A backup lacked the renewals that were kept for a lag](bugs/sr4-a-backup-lacked-kept-renewals.md)

@@ -211,11 +211,30 @@ fn an_invitation_works_although_the_clusters_time_is_ahead_by_more_than_its_life
     Member::enrol(&fleet, "ana", 0);
     fleet.skip_to(0.0);
     Member::enrol(&fleet, "ben", 0);
+    // Bug SR3. A code lasts no longer than its device's first term.
+    let output = fleet.hawser(&["invite", "cy", "--valid-for=5days"]);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("a longer --valid-for"), "{output:?}");
+    assert_eq!(output.status.code(), Some(2));
 }
 
-/// Bug XK3. Both have terms of five days, and only Bram uses his phone on the third.
+/// Bug XK3.
 #[test]
 fn a_device_that_was_used_while_the_time_lagged_does_not_expire() {
+    use_a_device_while_the_time_lags(restart);
+}
+
+/// Bug SR4.
+#[test]
+fn nor_does_it_after_a_restore() {
+    use_a_device_while_the_time_lags(|fleet| {
+        fleet.operators_environment = fleet.environment.clone();
+        fleet.admin(&["backup", "people"]);
+        crate::backups::lose_and_restore(fleet, "people");
+    });
+}
+
+/// Both have terms of five days, and only Bram uses his phone on the third.
+fn use_a_device_while_the_time_lags(then: fn(&mut Fleet)) {
     let mut fleet = fleet().with_wrong_clock().launched();
     let [ada, bram, operator] = ["ada", "bram", "operator"].map(|it| Member::at(&fleet, it));
     for (member, name) in [(&ada, "ada"), (&bram, "bram")] {
@@ -224,7 +243,7 @@ fn a_device_that_was_used_while_the_time_lagged_does_not_expire() {
     await_clocks(&fleet, 3);
     bram.ok(&["status"]);
     operator.ok(&["admin", "confirm-time"]);
-    restart(&mut fleet);
+    then(&mut fleet);
     await_clocks(&fleet, 6);
     operator.ok(&["admin", "confirm-time"]);
     let device = |name| operator.ok(&["admin", "person", name])[0]["devices"][0].take();
@@ -232,4 +251,20 @@ fn a_device_that_was_used_while_the_time_lagged_does_not_expire() {
     let days = || days_ahead(device("bram")["valid_until_ms"].as_u64().unwrap());
     eventually("the renewal", || (days() == 8).then_some(()));
     bram.ok(&["create", "Quay"]);
+}
+
+/// Bug SR1. The term is short, so that two of them pass.
+#[test]
+fn a_device_that_stays_connected_while_the_time_lags_goes_on_renewing() {
+    let fleet = fleet().with_wrong_clock().launched();
+    let [bram, operator] = ["bram", "operator"].map(|it| Member::at(&fleet, it));
+    await_clocks(&fleet, 3);
+    bram.ok(&["enrol", &fleet.invite(&["bram", "--valid-for=30s"]).to_code()]);
+    bram.ok(&["create", "Quay"]);
+    let _connected = bram.spawn(&["read", "Quay", "--follow"]);
+    let ms =
+        |name| operator.ok(&["admin", "person", "bram"])[0]["devices"][0][name].as_u64().unwrap();
+    eventually("two renewals", || {
+        (ms("valid_until_ms") > ms("enrolled_ms") + 55_000).then_some(())
+    });
 }

@@ -4,6 +4,7 @@ use crate::backups::{enrol, lose_and_restore, people};
 use crate::fleet::Fleet;
 use crate::member::{Member, said, text};
 use crate::restarting::{has_read, invited_again};
+use crate::rollback::copy_folders;
 
 /// Bug VR4.
 #[test]
@@ -71,6 +72,21 @@ fn the_member_of_longest_standing_succeeds_an_admin_who_leaves_a_restarted_group
             groups.iter().for_each(|it| drop(boss.ok(&["leave", it])))
         });
     }
+}
+
+/// Bug SR5.
+#[test]
+fn also_if_she_has_yet_to_read_that_she_is_the_last() {
+    succeed(1, |fleet, boss, groups| {
+        let co = Member::enrol(fleet, "co", 0);
+        for group in groups {
+            boss.ok(&["add", group, "co"]);
+            boss.ok(&["policy", group, "--promote=co"]);
+            let id = text(&boss.ok(&["show", group])[0]["group"]).to_owned();
+            ["accept", "leave"].iter().for_each(|it| drop(co.ok(&[it, &id])));
+            boss.ok(&["leave", &id]);
+        }
+    });
 }
 
 /// Open bug WO2. Her own device does nothing, and the others' must all reach the same answer.
@@ -176,4 +192,60 @@ fn and_his_leave_holds() {
     ana.ok(&["send", "Dock", "after"]);
     assert_eq!(people(&ana, "Dock"), "ana eve");
     assert!(!has_read(&cy, "after"));
+}
+
+/// Bug UO5. The others have since gone on to a later epoch than his, on another branch.
+#[test]
+fn a_member_whose_removal_of_somebody_was_rolled_back_sends_nothing_to_her_after_a_restart() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, cy, eve] = ["ana", "cy", "eve"].map(|it| Member::enrol(&fleet, it, 0));
+    ana.ok(&["create", "Dock", "cy", "eve"]);
+    ana.ok(&["policy", "Dock", "--promote=cy"]);
+    cy.ok(&["accept", &ana.id("Dock")]);
+    copy_folders(&mut fleet, &[0], "data", "image");
+    cy.ok(&["remove", "Dock", "eve"]);
+    copy_folders(&mut fleet, &[0], "image", "data");
+    (0..3).for_each(|_| drop(ana.ok(&["rotate", "Dock"])));
+    fleet.admin(&["backup", "people"]);
+    lose_and_restore(&mut fleet, "people");
+    restart_anyway(&ana);
+    cy.ok(&["status"]);
+    cy.fails(&["send", "Dock", "gate code", "--timeout=5s"], 4, "eve was no longer in this group");
+    assert!(!has_read(&eve, "gate code"));
+}
+
+/// Eve has enrolled a second phone, which Ana has not seen seated when she restarts their group.
+fn restart_without_a_second_phone(is_seated: bool) -> (Fleet, [Member; 3]) {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, eve] = ["ana", "eve"].map(|it| Member::enrol(&fleet, it, 0));
+    ana.ok(&["create", "Dock", "eve"]);
+    eve.ok(&["accept", &ana.id("Dock")]);
+    let (phone, _) = enrol(&fleet, "phone", &fleet.invite(&["eve"]).to_code());
+    is_seated.then(|| eve.ok(&["send", "Dock", "before"]));
+    fleet.admin(&["backup", "people"]);
+    lose_and_restore(&mut fleet, "people");
+    ana.ok(&["restart", "Dock"]);
+    (fleet, [ana, eve, phone])
+}
+
+/// Bug UO6.
+#[test]
+fn a_second_phone_that_a_restart_has_passed_over_is_added_by_the_first() {
+    for is_seated in [false, true] {
+        let (_fleet, [ana, eve, phone]) = restart_without_a_second_phone(is_seated);
+        eve.ok(&["status"]);
+        eve.ok(&["send", "Dock", "from eve"]);
+        ana.ok(&["send", "Dock", "from ana"]);
+        assert!(has_read(&phone, "from eve") && has_read(&phone, "from ana"));
+    }
+}
+
+/// Open bug UO6.
+#[test]
+#[should_panic(expected = "it passes her phone by")]
+fn and_gets_what_is_sent_before_the_first_has_connected() {
+    let (_fleet, [ana, eve, phone]) = restart_without_a_second_phone(false);
+    ana.ok(&["send", "Dock", "from ana"]);
+    eve.ok(&["send", "Dock", "from eve"]);
+    assert!(has_read(&phone, "from ana"), "it passes her phone by");
 }
