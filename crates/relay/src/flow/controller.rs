@@ -155,7 +155,9 @@ impl Controller {
             signals.egress_delay.div_duration_f64(EGRESS_TARGET),
             signals.regional_delay.div_duration_f64(REGIONAL_TARGET),
         );
-        let delay = peers_delay.max(signals.device_delay.div_duration_f64(DEVICE_TARGET));
+        // A queue to devices does not delay the log, so it is no reason to hold their records for long.
+        let device_delay = if self.lag > LONG_WAIT { Duration::ZERO } else { signals.device_delay };
+        let delay = peers_delay.max(device_delay.div_duration_f64(DEVICE_TARGET));
         let has_queue = delay > 1.0;
         let (floor, overflow_floor) = signals.floors();
         let counters = (has_queue || self.rate > floor).then(read_counters);
@@ -540,6 +542,29 @@ mod tests {
             assert!(worst_s < 2.0 && carried > 0.7, "{capacity}: {worst_s}, {carried}");
             assert!(least >= FLOOR.1, "{capacity}: {least}");
         }
+    }
+
+    /// Bug TL1. Every survivor's link was full, and one heartbeat in three was late.
+    #[test]
+    fn a_queue_to_devices_does_not_have_their_records_held_for_seconds() {
+        let (mut controller, start) = (Controller::default(), Instant::now());
+        let (mut limit, mut tcp, connections) = (60_000.0, PacketCounters::default(), 8000);
+        let holds_s = Vec::from_iter((0..300).map(|review| {
+            tcp.sent += limit as u64 / 10;
+            tcp.retransmitted += limit as u64 / 50;
+            let signals = Signals {
+                device_delay: Duration::from_millis(1700),
+                egress_delay: Duration::from_millis(if review % 3 == 0 { 8 } else { 1 }),
+                lag: Duration::from_secs_f64(connections as f64 / limit),
+                spent: tcp.sent,
+                connections,
+                ..Signals::default()
+            };
+            let found = controller.review(start + REVIEW * review, signals, || tcp);
+            limit = found.unwrap_or(f64::INFINITY).min(60_000.0);
+            signals.lag.as_secs_f64()
+        }));
+        assert!(holds_s.iter().all(|it| *it < 0.5), "{holds_s:.2?}");
     }
 
     #[test]
