@@ -205,7 +205,7 @@ fuzz: $(FUZZERS)
 fuzz-gate fuzz-histories: FUZZ_BUILD := --no-trace-compares
 fuzz-gate: FUZZ_RUN := -max_len=1024
 
-# Our crates have no unsafe code, so there is no sanitizer and stable Rust will do.
+# The fuzzers reach no unsafe code of ours, so there is no sanitizer and stable Rust will do.
 $(FUZZERS): fuzz-%: $(CARGO_FUZZ)
 	RUSTC_WRAPPER=$(CURDIR)/scripts/fuzz-rustc $(CARGO_FUZZ) run --release --debug-assertions --sanitizer none $(FUZZ_BUILD) $* -- \
 		$(FUZZ_RUN) -max_total_time=$(FUZZ_SECONDS) -timeout=10 -rss_limit_mb=512 -print_final_stats=1

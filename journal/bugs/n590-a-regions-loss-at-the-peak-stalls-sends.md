@@ -4,44 +4,55 @@ Bug: N590
 
 Found by: `peak-loss.toml` on forty VMs.
 
-Open: At Harborline's peak on forty VMs, a region's power cut delayed the slowest sends by 10.7 s, where the goal is 5; nothing was seen to be lost.
+Open: At Harborline's peak on forty VMs, the longest send took 15 s after a region's power cut and 27 s after the loss of 19 relays, where the musts are 10 and 20; nothing was lost.
 
-The latest figures here are of [unreleased code](../decisions/the-unreleased-work.md), whose changes for this bug were not kept.
-The first three below [have since been made again](../decisions/devices-move-sooner.md), and have not been run at the peak.
+## Devices were slow to move
 
-**What [the run](../runs/following-the-bottleneck.md#the-peaks-faults) kept.** Only each load VM's longest stall. For 48 of the 57 that was 5.1 to 8.9 s. The other nine were spread evenly from 10 to 20 s, so they are a few devices with a cause of their own.
-Handshakes queued only briefly, and the limiter shut nobody out. The generator's QUIC never falls back to WebSocket, so that played no part.
-
-**Where the time goes,** by reading the code against the relays' samples.
+[The first run](../runs/following-the-bottleneck.md#the-peaks-faults) kept only each load VM's longest stall. For 48 of the 57 that was 5.1 to 8.9 s. The other nine were spread from 10 to 20 s.
+These causes were found by reading the code against the relays' samples, and [are fixed](../decisions/devices-move-sooner.md).
 
 | Cause | Change | Alone |
 |---|---|---|
 | Most relays had a write limit, so they announced a Busy of 1,024 ms though their delay was 22 ms. A device added that twice, and suspected its relay after 2.9 s and not 0.9. | A Busy is twice the delay already, so a timer is the larger of it and the usual time plus half of it. | 2.05 s |
 | A listener added it four times to its first ping. Greetings peaked 8 to 10 s after the cut. | It takes the larger of the two. | 5.1 s to suspect, from 7.6 |
 | Every third dial went back to the dead region, and cost an idle device 1.5 s. | A region with two silent relays comes after the others. | None does, until the rest have been tried |
-| A QUIC Retry counts as an answer, so one lost packet after it kept a waiting user from any other relay for 3 s. | 1.5 s, and four times that for each further dial | Still at most four dials in 30 s |
-| A full relay with a write limit closed dials without naming one with room. | It names one, unless handshakes are queued. | Not measured |
 
-The first two figures are arithmetic. On a virtual clock, a sender now leaves a silent region that had announced 1,024 ms within 3.2 s.
+The figures are arithmetic. We suspected that the nine were joiners, and they were not. Two more changes, to the wait after a QUIC Retry and to what a full relay says, were [not kept](../decisions/the-unreleased-work.md).
 
-**The nine long stalls are not explained.** We suspected joiners. The generator holds a send until its device has heard of the group, so that device is idle, pings after up to 20 s, and searches slowly.
-Nine real relays with 679 joins did not show it: their stall was 2.2 s. Reports now give `member_stall_ms` beside `stall_ms`.
-In the next run, with the changes above, both were 10.7 s. So the stall that remains is not joiners'.
+## A link that delayed devices and not heartbeats
 
-**What grows with the crowd,** by reading and arithmetic. About 120,000 devices move, or 4,400 to each surviving relay.
+With [XP30](xp30-a-saturated-leader-keeps-its-shards.md), [XP40](xp40-one-shards-window-collapsed.md) and [XP41](xp41-delay-held-the-write-limit-under-its-floor.md) fixed, [the longest send](../runs/the-peak-with-failures-again.md#the-second-run) was 22 s after the cut, and p99 was 3.1 s with no fault. Those had one cause, which was not the cut.
 
-- A relay with a write limit announces 1,024 ms, so its devices suspect it after 2.05 s, and dial no standby.
-- A move costs the new relay 8 tokens for its handshake, and about 4 for a backlog of 3 s. That is 53,000 for each relay, and those two classes have 60% of the limit. It takes 9 s at the floor of 10,000 a second, and 3 s at 30,000. So the next run should note the survivors' limits.
-- A backlog of under 33 records has no [precedence](../decisions/an-open-group-goes-first.md), even with a message waiting. We did not change that. Most of these devices send within 5 s, so it would only reorder them, for two more Credits each.
-- With edges, such a sender may be referred on as soon as it has arrived, and so shakes hands twice.
+- Between the faults, 27 parts had a send over 10 s whose device's steps were kept. Those of 19 name one relay, `n000`, whose samples were lost with it. The 22 s itself had no steps left.
+- From 7 s on, so before the cut too, that relay took 8 to 16 s to accept most devices. They left working links for it all the same, at other relays' advice.
+- A survivor shows why. From 78 to 90 s, `n022`'s link was 99% busy, its blocked sockets waited 0.8 to 1.4 s, and three parts had sends of 11 s there. Yet its heartbeats were under 8 ms late on the way out, it reported a delay under 80 ms, and its write limit grew to 91,000.
+- After the 19, the slowest senders of 41 parts were on three relays with the same signs.
 
-**The figure may not be the move's at all.** It is the longest of 15 million waits, from the cut until the next fault 100 s later. That span has the region's return and a carrier's outage too.
-So reports now name that send, with its time and its device's dials, as `longest_send`.
+**Cause.** The link queues each sender apart, so heartbeats pass what devices send. Retransmissions were the only sign of that, and they stop once TCP has learned the longer round trip.
+So such a relay called itself quick. Its devices left one by one, which made it the emptiest, and the others referred more to it.
 
-**With [XP30](xp30-a-saturated-leader-keeps-its-shards.md), [XP40](xp40-one-shards-window-collapsed.md) and [XP41](xp41-delay-held-the-write-limit-under-its-floor.md) fixed,** the longest send was 22 s after the region's cut, and 23 s after 19 relays were lost at 130 s. The first was not traced. The counters show three parts of the second.
+**Fix.**
+- Each gateway [times the acknowledgements](../../crates/relay/src/flow/device_delay.rs) of some of its writes over TCP. The median counts in the relay's delay, and [within a bound](tl1-a-queue-to-devices-held-records-for-seconds.md) in its write limit.
+- A device that has a good link gives up a move to another relay if the handshake is slow.
 
-- Two relays won 11 and 7 of the orphaned shards, and refused up to 19,000 posts a second. They had shared most of those out 4 s later.
-- From 138 to 146 s requests waited up to 900 ms on several relays' threads, and records up to 2.8 s in the gateways, while the moved devices shook hands.
-- The last refusals were at about 151 s, and the slowest messages were seen at 152 to 158 s. A refused device then waited up to 6 s. That is now up to 3 s, which has not been measured.
+TCP's smoothed round trip would have been simpler. It falls only with each write, so a low limit would have kept it high for most of a minute.
 
-**Tests.** None shows the stall, which took 97 machines.
+**Measured.** One relay of four has a deep queue on its way in. These are three alternating pairs on a quiet machine, from 20 s on, and before TL1's fix.
+
+| | `67fc2869` | `39cd356c` |
+|---|---|---|
+| p99 of the median window | 7.0, 6.8, 4.5 s | 1.0, 1.3, 1.0 s |
+| The longest delivery | 14.7, 13.5, 11.1 s | 5.5, 6.1, 5.9 s |
+
+[At full size](../runs/the-peak-with-failures-again.md#the-third-run), p99 with no fault was 1.4 s, and the longest send after the cut 15 s. After the 19 it was 27 s, which is worse than the 23 before.
+
+**Cost.** Each gateway makes up to about a thousand more system calls a second, and more while a queue stands. That one call is the relay's only unsafe code.
+
+## What is left
+
+- **Nothing measures that queue over QUIC,** whose devices put off their acknowledgements.
+- **The relay is filled again** once it has emptied, so the queue returns every half minute. Filling it slowly [was tried](xe6-an-edge-whose-link-is-full-keeps-its-devices.md), and is not kept.
+- **After the 19, every survivor's link is full** while about 170,000 devices shake hands, and a quorum takes a second. In both runs, a leader that was given shards late then refused posts until 152 s. No attempt was made at either.
+
+**Tests.** `a_queue_that_most_devices_share_is_measured`, `a_way_in_that_only_devices_find_full_is_relieved_without_going_under_the_floor`, `a_device_keeps_a_good_link_if_the_relay_that_it_is_referred_to_is_slow_to_greet` and `a_device_stays_abroad_while_its_own_region_is_slow_to_greet_and_returns_afterwards`.
+`audit/bugs/peak/n590_a_relays_way_in_fills_unseen.py` wants a p99 under a second, and is expected to fail. No test shows the stall after the 19, which took a hundred machines.

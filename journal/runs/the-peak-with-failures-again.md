@@ -79,3 +79,42 @@ Machines still wait for their links. What is left of the stalls is [N590](../bug
 
 **The question.** The second run's counters show relays whose devices' packets queued for seconds while heartbeats passed, so that they limited nothing and were referred more devices. Relays now time their writes to devices. That helped four relays on one machine.
 Does it bring the longest sends within 10 s and 20 s, or does it hold every relay's limit down at the peak? Only forty machines fill their links in that way.
+
+It was of `39cd356c`, with the same seed and rig. **The faults were struck 8 s late,** so the region was cut from 37 to 47 s, and the 19 were lost at 138 s. Only 12 s of load followed, and then the drain's crowd came.
+**Nothing was lost or owed. The tail with no fault is shorter, and so is the stall after the cut. After the 19 it is longer. Both musts are missed, and P2 breaks by 9 s.**
+
+| | Must | Second run | This run |
+|---|---|---|---|
+| Wait p50 and p99 in the median window, before any fault | | 0.33 s; 3.1 s | 0.39 s; **1.4 s** |
+| The longest wait in that window | | 20 s | 4.0 s |
+| p50 and p99 with all forty back | | 0.29 s; 1.8 s | 0.36 s; 1.3 s |
+| The longest send after the region's cut: the median part; the worst | 10 s | 10.9 s; 22 s | 8.4 s; **15 s** |
+| After the 19 | 20 s | 15.6 s; 23 s | 18.4 s; **27 s** |
+| Wait p50 and p99, from 5 s after the 19 until the load ends | | 1.8 s; 7.3 s | 4.7 s; 15 s |
+| Samples with a write limit of 10,500 or less: before any fault; after the 19 | | 2.1%; 0.6% | 1.5%; **49%** |
+| Samples with a delay to devices over 150 ms, likewise | | | 2.2%; 24% |
+| The longest removal | | 13 s | 14 s |
+
+These are single runs on different machines. This one's processors were slower: the same log took 1.6 cores of the median relay, and not 1.3. Its hosts withheld less. So neither the p50 nor the p99 can be put down to the change alone.
+Phones were 6 ms late to act at p99, and 0.7 s late to read.
+
+| Of the 21 survivors, with no fault; and from 143 to 150 s | The limit | Half | 90% | Last |
+|---|---|---|---|---|
+| Cores computing | | 1.6; 2.1 | 1.7; 2.3 | 1.7; 2.4 |
+| Cores in the kernel | | 2.5; 2.6 | 2.6; 2.6 | 2.7; 2.7 |
+| Cores withheld by the host | | 0.5; 0.4 | 2.5; 1.4 | 3.0; 3.5 |
+| Cores idle | | 3.2; 2.8 | 3.9; 3.2 | 4.2; 3.5 |
+| The node's thread, % running | | 56; 75 | 64; 80 | 70; 84 |
+| The link's thread, % running | | 94; 94 | 97; 97 | 97; 98 |
+| The disk, % busy | | 20; 15 | 26; 22 | 30; 28 |
+| Mean wait for a quorum, ms | 70 to 80; 80 to 150 | 183; 1,107 | 222; 1,519 | 222; 1,770 |
+| In the gateway | | 25; 832 | 64; 1,675 | 72; 2,702 |
+
+Load machines dealt keys in 87, 101 and 112 s, enrolled in 59, 62 and 65 s, and created groups in 82, 84 and 85 s. Machines still wait for their links, whose one thread is full even with no fault.
+
+**Why the last were last.**
+- After the cut, no one relay held the slow senders. Twelve parts of 64 had a send over 10 s. Six of those senders had just moved to `n002` or `n009`, whose deliveries were 0.8 and 2.4 s late. They were not traced further.
+- After the 19, the write limits of most survivors fell to their floor or under it, and records were held for up to 7 s. The new signal had a part in that, which is [TL1](../bugs/tl1-a-queue-to-devices-held-records-for-seconds.md).
+- From 148 to 152 s, two leaders refused up to 11,000 posts a second for their node's thread. From 150 s the drain's crowd filled every relay, so a sender that moved then was shut out for seconds.
+
+**What was kept.** The signal stays in a relay's reported delay, and cuts the write limit only while records wait under 200 ms. That form has not run at this size.
