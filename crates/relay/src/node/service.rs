@@ -3,7 +3,7 @@
 //! A node that has just started takes none until its logs are current. Its share of history is rebuilt behind it.
 //!
 //! A node that is out of touch takes no more devices, and tells those that it has to look elsewhere.
-//! If it is cut off, it does so at once. Otherwise it first waits for as long as
+//! If it is cut off, it does so at once, and soon closes their connections. Otherwise it first waits for as long as
 //! [moving them would take](crate::balance::Balance::evacuation_time), which is no time unless they
 //! are many or links are full. That is the break-even rule of ski rental.
 //! A node that only lags on some shards goes on serving meanwhile, but for the devices whose accounts
@@ -25,6 +25,9 @@ use crate::link::{ALL_STALLED, CUT_OFF, STUCK, Update};
 pub const PARTING: Duration = Duration::from_secs(3);
 /// How long a stall that every node shares goes unmentioned. Most are over by then.
 const HUSH: Duration = Duration::from_secs(2);
+/// How long a node that is cut off keeps the devices that it has told to leave. The others are probably
+/// going on, and may have revoked one.
+const CUT_OFF_GRACE: Duration = Duration::from_secs(1);
 /// However full the links are, devices are given no longer than this to leave.
 const LONGEST_EVACUATION: Duration = Duration::from_secs(25);
 
@@ -139,6 +142,9 @@ impl Node {
         let (now, Some(stall)) = (self.now.instant, self.cluster.stall()) else {
             return Service::Closed;
         };
+        if stall == Stall::CutOff && !self.cluster.has_hung() && now >= since + CUT_OFF_GRACE {
+            return Service::Closed;
+        }
         let notice = match self.cluster.has_hung() {
             true => Some(STUCK),
             false => notice(stall, now - since, self.balance.evacuation_time(now), told),
