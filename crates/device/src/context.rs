@@ -76,8 +76,12 @@ pub(crate) struct LinkFacts {
     pub(crate) page_bytes: u64,
     /// Whether some group had gone unread for days when this connection began.
     pub(crate) has_old_backlog: bool,
+    /// The version of the protocol that the link speaks.
+    pub(crate) version: u32,
     /// The time in the last Ready, from which packed messages are dated.
     pub(crate) ready_ms: u64,
+    /// How far that may be behind.
+    pub(crate) lag_ms: u64,
     /// The nonce in the last Ready, which new codes must bear.
     pub(crate) restart_nonce: u64,
     /// How far the relays' clock was ahead at the last Ready without one, as others may be old images'.

@@ -51,6 +51,14 @@ pub(super) enum Note {
         group: GroupId,
         unread: Unread,
     },
+    /// A `Parcel` that release `598afa08` could not read, and can do without. The one that it can follows.
+    Details {
+        to: DeviceId,
+        group: GroupId,
+        file: Attachment,
+    },
+    /// The fingerprints of some [names](super::used_names).
+    UsedNames(Vec<u64>),
 }
 
 /// How the person has set a group. Two are merged by taking the greater of each field.
