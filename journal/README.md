@@ -1540,3 +1540,4 @@ Each says whether a fix has been tried since `414cbc76`.
 - [TH1: A conversation's earlier groups were read in reverse](bugs/th1-earlier-generations-are-read-in-reverse.md)
 - [UC1: In a large group, a slow admin's own commit never won](bugs/uc1-a-slow-admins-commit-never-won.md)
 - [UW7: A roster made a twin of a renamed group that was made by hand](bugs/uw7-a-roster-made-a-twin-of-a-group-that-was-made-by-hand.md)
+- [TL1: A queue to devices had their records held for longer than it delayed them](bugs/tl1-a-queue-to-devices-held-records-for-seconds.md)

@@ -4,7 +4,7 @@ Bug: YF5
 
 Found by: the review of what the guides admit, at `598afa08`.
 
-Open: A relay that is cut off keeps a revoked device's connection for about 15 s.
+Open: A relay that loses its peers in two steps keeps a revoked device's connection for about 15 s.
 
 **How it shows.** On three real relays, a frozen phone's connection lasted for 16.8 s after `admin revoke`, and for 2.6 s with no cut. Both include the wait for the phone to close it.
 

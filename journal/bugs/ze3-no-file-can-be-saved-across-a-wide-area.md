@@ -4,7 +4,7 @@ Bug: ZE3
 
 Found by: the independent test of the fixes that followed `598afa08`.
 
-Open: In one run, no file could be saved across a wide area on which 128 KiB took over 2 s.
+Open: With under 1 Mbit/s into a region and one of its relays down, a photo from another region could not be saved there.
 
 **Steps.** Nine relays on default settings, with under 1 Mbit/s into each region. A photo of 2 MB is saved in another region than it was sent in.
 

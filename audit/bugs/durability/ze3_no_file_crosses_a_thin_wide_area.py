@@ -23,6 +23,8 @@ def thin_wide_area(make):
     records = [ada.must("attach", group, photo)[-1]["record"] for _ in RATES]
     only(world.nodes[4])
     bram.read(group)
+    # A whole region has enough fragments of its own.
+    world.nodes[7].kill()
     for mbit, record in zip(RATES, records):
         limit_wide_area(world, mbit)
         time.sleep(2)
