@@ -44,6 +44,10 @@ pub(crate) const PIECE_BYTES: u32 = 128 << 10;
 const LATE_AFTER: u32 = 2;
 const SILENT_AFTER: [u32; 2] = [4, 24];
 
+/// Pieces over this size count as bulk for so long after one has been slow to come. On a thin link each
+/// would be given up just before it came, and be asked of the next holder.
+const THIN: (u32, Duration) = (32 << 10, Duration::from_secs(60));
+
 /// A holder is slow if an answer takes the peers' timeout, and this many times as long as the latest ones did.
 const SLOW_FACTOR: u32 = 4;
 
@@ -127,6 +131,8 @@ pub(crate) struct Transfers {
     pub has_recovery: bool,
     /// How long other nodes' answers have lately taken.
     delay: Duration,
+    /// Until when large pieces count as bulk.
+    thin_until: Duration,
     /// The earliest request that another node has answered since the last tick.
     earliest_answered: u64,
     ended: VecDeque<(u64, Result<Vec<Bytes>, Miss>)>,
@@ -152,6 +158,7 @@ impl Transfers {
             farthest: Duration::ZERO,
             has_recovery: false,
             delay: Duration::ZERO,
+            thin_until: Duration::ZERO,
             earliest_answered: u64::MAX,
             ended: VecDeque::new(),
         }
@@ -290,6 +297,11 @@ impl Transfers {
         // The answer to a repeated request may be that to the first.
         let timed = asked.filter(|it| !it.is_repeat);
         self.has_recovery |= source.is_silent && !is_busy;
+        let was_slow =
+            source.is_silent || timed.is_some_and(|it| now >= it.at + LATE_AFTER * self.timeout);
+        if was_slow && answer.is_ok() && piece.length > THIN.0 && from != self.me {
+            self.thin_until = now + THIN.1;
+        }
         // A refusal for want of room passes the queue, and so says nothing of what is in it.
         match is_busy {
             true => source.set_busy(asked.is_some_and(|it| it.priority == Priority::Pressing), now),
@@ -405,6 +417,7 @@ impl Transfers {
         let (piece, is_last) = (transfer.piece(id, offset), transfer.unasked.is_empty());
         let is_repeat = transfer.lost.contains(&offset);
         let Request { node, priority, is_bulk, .. } = transfer.request;
+        let is_bulk = is_bulk || piece.length > THIN.0 && now < self.thin_until;
         let wire_bytes = if node == self.me { 0 } else { wire_bytes(piece.length) };
         self.unasked_bytes[priority as usize] -= wire_bytes;
         self.in_flight_bytes[priority as usize] += wire_bytes;

@@ -61,7 +61,7 @@ impl Path {
     /// Returns how many transfers ended, and the longest that the bottleneck's queue was.
     fn run(&mut self, time_ms: u64) -> (usize, Duration) {
         let (before, mut queue) = (self.ended.len(), Duration::ZERO);
-        let payload = Bytes::from(vec![0; RUN_BYTES as usize]);
+        let payload = Bytes::from(vec![0; PIECE_BYTES as usize]);
         for _ in 0..time_ms {
             self.now += Duration::from_millis(1);
             self.transfers.set_time(self.now);
@@ -123,6 +123,31 @@ fn a_path_that_narrows_is_asked_for_less_and_no_transfer_fails() {
     path.bytes_per_s *= 40;
     path.run(5000);
     assert_eq!((path.ended.len(), path.asked.len(), path.failures()), (count, count, 0));
+}
+
+/// Bug ZE3. A fetch that fails asks the next holder.
+#[test]
+fn pieces_that_take_longer_than_a_holder_may_be_silent_come_once_the_first_has() {
+    let (mut path, length) = (Path::new(40_000, 80), 3 * PIECE_BYTES);
+    let segment = SegmentId { shard: ShardId(0), number: 0 };
+    let fragment = Fragment::kept(segment, Content { length, checksum: 0 });
+    let mut holders = (1..=HOLDERS).map(NodeId).cycle();
+    let (mut started, priority) = (0, Priority::Normal);
+    while path.ended.len() == path.failures() {
+        assert!(path.now < Duration::from_secs(25), "{started} transfers have failed");
+        if started == path.ended.len() {
+            let node = holders.next().unwrap();
+            path.transfers.start(Request {
+                node,
+                fragment,
+                range: 0..length,
+                priority,
+                is_bulk: false,
+            });
+            started += 1;
+        }
+        path.run(100);
+    }
 }
 
 #[test]
