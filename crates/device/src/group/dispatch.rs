@@ -7,6 +7,5 @@ mod backlog;
 mod consent;
 mod direct;
 mod records;
-mod restarts;
 mod seats;
 mod sending;

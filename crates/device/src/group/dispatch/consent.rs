@@ -350,6 +350,18 @@ impl Group {
     pub(crate) fn offered_ms(&self) -> u64 {
         self.seats.offered_ms()
     }
+
+    /// Whether the device has gone from here, or is going, unknown to somebody who was at this epoch.
+    pub(crate) fn has_gone_since(&self, epoch: u64) -> bool {
+        let was_continued = self.seats.restart.as_ref().is_some_and(|it| it.done.is_some());
+        let has_ended = self.is_over() && self.seats.past().ended > Some(epoch);
+        // If the old log had it, whoever had read further has added her again since.
+        let was_logged = self.seats.restart.as_ref().is_some_and(|it| it.may_have_left)
+            && self.seats.past().ended < Some(epoch);
+        let has_declined =
+            matches!(self.consent, Consent::Withdrawn { confirmed: false, .. }) && !was_logged;
+        !was_continued && (has_ended || has_declined || self.intents.has_leave())
+    }
 }
 
 /// Notes in a Welcome's extensions that the group is a request, so that it stays one on a new

@@ -11,7 +11,7 @@ use hawser_protocol::wire::{Grant, Reason, Who};
 use hawser_protocol::{Denial, DeviceId, GroupId};
 
 use crate::base::error::CommandError;
-use crate::base::event::{GroupEvent, MessageId};
+use crate::base::event::{Failure, GroupEvent, MessageId};
 use crate::base::intent::{Hold, Intent, IntentId};
 use crate::base::peer::Peer;
 use crate::base::restart::Suspicion;
@@ -394,5 +394,13 @@ impl Group {
         member.unlisted.refresh(&member.roster, is_writing, self.feed.cursor(), cx);
         self.checks.advance(&member.roster, is_writing, self.feed.read_ms(), cx);
         self.turns.expects_message &= member.metadata.copied || self.checks.awaits_attestation();
+    }
+
+    pub(super) fn fail_frozen_messages(&mut self, why: Denial, cx: &mut Scope) {
+        if self.outbox.first().is_some() {
+            // Any program that is opened again may be a copy, but no copy has sent anything since the loss.
+            self.outbox.forget_copies();
+            self.outbox.fail_all(&Failure::Unknown, &Failure::Refused(why), cx);
+        }
     }
 }
