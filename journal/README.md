@@ -413,7 +413,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [KA23: After several restores, a cluster can wait until disks are emptied by hand](bugs/ka23-after-several-restores-a-cluster-can-wait-until-disks.md)
 - [KA24: After a power cut, a phone whose date is a day fast is refused until the operator answers](bugs/ka24-after-a-power-cut-a-phone-whose-date-is.md)
 - [KA25: A direct conversation whose only seated device is lost waits until that is revoked](bugs/ka25-a-direct-conversation-whose-only-seated-device-is-lost.md)
-- [KA27: No storm among 24,000 has drained](bugs/ka27-no-storm-among-24000-has-drained.md)
 - [KA28: A rolling upgrade has stalled sends for 5 s](bugs/ka28-a-rolling-upgrade-has-stalled-sends-for-5-s.md)
 - [KA29: A sleeping phone can miss a push if its relay fails, and pushes cover only 4,096 groups](bugs/ka29-a-sleeping-phone-can-miss-a-push-if-its.md)
 - [KA38, XF10: A member cannot delete her own message where only admins post](bugs/ka38-a-member-cannot-delete-her-own-message-where-only.md)
@@ -1549,3 +1548,5 @@ Each says whether a fix has been tried since `414cbc76`.
 - [SR1: A renewal that was kept for a lag was its connection's last](bugs/sr1-a-kept-renewal-was-a-connections-last.md)
 - [SR4: A backup lacked the renewals that were kept for a lag](bugs/sr4-a-backup-lacked-kept-renewals.md)
 - [TL1: A queue to devices had their records held for longer than it delayed them](bugs/tl1-a-queue-to-devices-held-records-for-seconds.md)
+- [KA27: No storm among 24,000 had drained](bugs/ka27-no-storm-among-24000-has-drained.md)
+- [SP2: An iPhone's location survived in Ogg and FLV](bugs/sp2-an-iphones-location-survived-a-conversion.md)

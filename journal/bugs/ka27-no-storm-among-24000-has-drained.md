@@ -1,10 +1,8 @@
-# No storm among 24,000 has drained
+# No storm among 24,000 had drained
 
 Bug: KA27
 
 Found by: the review of the journal at `598afa08`. What follows is of that commit.
-
-Open: No storm among 24,000 has drained.
 
 - **What.** No storm among 24,000 has drained, and its removals miss their must. A stranger's group of that size is paused at once
 - **Harm.** Delay; no verdict on loss
@@ -15,6 +13,8 @@ Open: No storm among 24,000 has drained.
 In one storm among 24,500 with 6% online, the plan keeps seven of the group's nine newcomers offline until the drain, with 22,423 other members. The generator serves those in order of return, and a join waits its turn like a backlog.
 So a drain that is cut short ends without the same newcomers each time, and one that returned at its start has then been online for its 110 s. That fits all that was recorded, but those runs' reports are gone, so the two devices were not identified.
 
-**Fix.** None. One more storm was begun, and ended in set-up when its relays' data folders vanished, for a cause that was not found. So there is still no verdict.
+**The verdict.** The drains had been cut short. [Given time](../runs/storms-among-24000.md#a-storm-that-drained), one storm drained with every newcomer in, and every promise held. Nothing was changed for that.
 
-**Test.** `most_newcomers_to_the_storm_of_24_000_are_offline_until_its_drain` shows the plan. No test shows the missing verdict.
+**What is left.** Its waits miss their musts on a shared machine, which is among [the missed goals](k27-ten-other-goals-for-speed-and-size.md). A stranger's request of that size is still paused until it is accepted.
+
+**Test.** `most_newcomers_to_the_storm_of_24_000_are_offline_until_its_drain` shows the plan, and the run's entry has its command.

@@ -46,3 +46,22 @@ That quota was fitted to two trees of 8,000 devices, and we left it, as it bound
 With 6% online, and phones 48 ms late to act and 169 ms to read: **rotations took 3.5 s at p50 and 7.9 s at p99, and the slowest of 11 removals 1.72 s, which misses 1.5 s.** One rotation took 43.5 s.
 There were 1.29 uploads a rotation, and 61 commits of 3.9 MB in all. Deliveries in the group took 4.8 s at p99. The load then rose to 120, and a drain of only 110 s ended behind, so **no storm of this size has yet shown that every promise holds.**
 In this run and the last, some newcomers had not entered by the end, two of them the same devices. We did not trace that. Newcomers did enter in the run of catching up.
+
+## A storm that drained
+
+These two had `times = 1`, `duration_s = 35` and `drain_s = 900`, at load averages of about 100 to 400.
+
+```
+hawser-load run one-storm.toml --set population.devices=24500 --set population.online=0.06 --transport websocket --out storm
+```
+
+| | `3a89e70`, with `--shift 1500` | `06dce360` |
+|---|---|---|
+| Verdict | Every promise held | **Every promise held** |
+| The drain | Ran to its limit, with nothing owed | Ended by itself after 304 s, with every seat at its group's newest record |
+| Rotations: p50; p99; the slowest | 5.8 s; 15.9 s; 67 s | 5.0 s; 17.0 s; 330 s |
+| The slowest of 19 removals; of 13 joins | 2.9 s; 6.0 s | 2.0 s; 5.1 s |
+| Deliveries in the group: excess p99 | 5.8 s | 103 s |
+| Phones late to act; to read, at p99 | 0.12 s; 0.25 s | 0.10 s; 0.32 s |
+
+Both musts are missed. In the second run one sender's message was first seen after 98 s, and the same sender was the slowest in the first. That was not traced, nor was why the first drain did not end early.

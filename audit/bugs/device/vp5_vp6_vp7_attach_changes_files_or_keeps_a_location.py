@@ -62,7 +62,7 @@ def whole(make):
 
 def located(world, name):
     path = world.folder / f"made-{name}"
-    subprocess.run(["ffmpeg", "-v", "error", "-f", "lavfi", "-i", "testsrc=d=1:s=64x64", "-frames:v", "1", "-metadata", "location=+51.9+004.4/", path], check=True)
+    subprocess.run(["ffmpeg", "-v", "error", "-f", "lavfi", "-i", "testsrc=d=1:s=64x64", "-frames:v", "1", "-metadata", "location=+51.9+004.4/", "-metadata", "com.apple.quicktime.location.ISO6709=+51.9+004.4/", path], check=True)
     if path.suffix in (".jpg", ".jp2"):
         subprocess.run(["exiftool", "-q", "-overwrite_original", "-GPSLatitude=51.9", path], check=True)
     return path
@@ -79,6 +79,7 @@ def locations(make):
         passed(name, located(world, name).read_bytes())
         left = subprocess.run(["exiftool", "-s", "-GPSLatitude", "-Location", world.folder / f"got-{name}"], capture_output=True, text=True).stdout
         expect("VP6", f"{name} has lost its location", not left, " ".join(left.split()))
+        expect("SP2", f"{name} has no coordinates under any name", b"+51.9" not in (world.folder / f"got-{name}").read_bytes())
         made, got = (frames(world.folder / f"{it}-{name}") for it in ("made", "got"))
         expect("VP6", f"{name} decodes as it did", made == got and got.startswith("MD5="), got)
 

@@ -13,6 +13,10 @@ type Clear = fn(&mut [u8]);
 pub(super) const CONTAINERS: [(&[u8], Clear); 3] =
     [(b"FLV\x01", clear_flv), (b"OggS\0", clear_ogg), (b"\x1a\x45\xdf\xa3", clear_matroska)];
 
+/// How the names of such tags begin. A converter copies an iPhone's under its own name.
+const NAMES: &[&[u8]] = &[b"location", b"LOCATION", b"Location", b"com.apple.quicktime.location"];
+const LEAST_NAME: usize = NAMES[0].len();
+
 /// RFC 3533, section 6.
 const OGG_CRC: Crc<u32> = Crc::<u32>::new(&Algorithm { xorout: 0, ..CRC_32_CKSUM });
 const OGG_HEADER_BYTES: usize = 27;
@@ -39,8 +43,9 @@ fn counted(file: &[u8], at: usize) -> Option<Range<usize>> {
 
 /// A property is a counted name, the type 2 and a counted string.
 fn clear_flv(file: &mut [u8]) {
-    for at in starts_of(file, &[b"\0\x08location\x02", b"\0\x0clocation-"]) {
+    for at in starts_of(file, NAMES).into_iter().filter_map(|it| it.checked_sub(2)) {
         if let Some(name) = counted(file, at).filter(|it| file.get(it.end) == Some(&2))
+            && (LEAST_NAME..=u8::MAX.into()).contains(&name.len())
             && let Some(value) = counted(file, name.end + 1)
         {
             [name, value].into_iter().for_each(|it| file[it].fill(b' '));
@@ -75,8 +80,7 @@ fn clear_comments(body: &mut [u8]) -> bool {
         let text = str::from_utf8(body[at..].get(..length)?).ok()?;
         Some([at..at + text.find('=')?, at + text.find('=')? + 1..at + length])
     };
-    let starts = starts_of(body, &[b"location", b"LOCATION", b"Location"]);
-    let parts = Vec::from_iter(starts.into_iter().filter_map(comment).flatten());
+    let parts = Vec::from_iter(starts_of(body, NAMES).into_iter().filter_map(comment).flatten());
     parts.iter().for_each(|it| body[it.clone()].fill(b' '));
     !parts.is_empty()
 }
