@@ -441,6 +441,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [YW1: An edit that adds a mention wakes no closed app](bugs/yw1-an-edit-that-adds-a-mention-wakes-no-closed-app.md)
 - [TF2: A maker's own data keeps a location](bugs/tf2-a-makers-own-data-keeps-a-location.md)
 - [UO6: A restart passed over somebody's second phone for good](bugs/uo6-a-restart-passes-over-a-second-phone.md)
+- [KA27: A storm among 24,000 is slow to drain](bugs/ka27-no-storm-among-24000-has-drained.md)
 
 ### Fixed
 
@@ -1548,5 +1549,4 @@ Each says whether a fix has been tried since `414cbc76`.
 - [SR1: A renewal that was kept for a lag was its connection's last](bugs/sr1-a-kept-renewal-was-a-connections-last.md)
 - [SR4: A backup lacked the renewals that were kept for a lag](bugs/sr4-a-backup-lacked-kept-renewals.md)
 - [TL1: A queue to devices had their records held for longer than it delayed them](bugs/tl1-a-queue-to-devices-held-records-for-seconds.md)
-- [KA27: No storm among 24,000 had drained](bugs/ka27-no-storm-among-24000-has-drained.md)
 - [SP2: An iPhone's location survived in Ogg and FLV](bugs/sp2-an-iphones-location-survived-a-conversion.md)

@@ -1,8 +1,10 @@
-# No storm among 24,000 had drained
+# A storm among 24,000 is slow to drain
 
 Bug: KA27
 
 Found by: the review of the journal at `598afa08`. What follows is of that commit.
+
+Open: In a storm of key changes among 24,000, on a busy machine, a message has waited for 98 s and a key change for 330 s.
 
 - **What.** No storm among 24,000 has drained, and its removals miss their must. A stranger's group of that size is paused at once
 - **Harm.** Delay; no verdict on loss
@@ -15,6 +17,6 @@ So a drain that is cut short ends without the same newcomers each time, and one 
 
 **The verdict.** The drains had been cut short. [Given time](../runs/storms-among-24000.md#a-storm-that-drained), one storm drained with every newcomer in, and every promise held. Nothing was changed for that.
 
-**What is left.** Its waits miss their musts on a shared machine, which is among [the missed goals](k27-ten-other-goals-for-speed-and-size.md). A stranger's request of that size is still paused until it is accepted.
+**What is left.** Its waits miss their musts, and the longest were not traced. No fix has been tried, and no test shows them. A stranger's request of that size is still paused until it is accepted.
 
 **Test.** `most_newcomers_to_the_storm_of_24_000_are_offline_until_its_drain` shows the plan, and the run's entry has its command.

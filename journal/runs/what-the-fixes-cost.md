@@ -122,3 +122,37 @@ In all six, the log had 316 bytes a record, and devices were sent 396 to 398 for
 
 These runs show no cost. The relays' median CPU is 1.5% higher, which is within the earlier commit's range, though it is 4.8% higher in the quietest pair. The p99 follows the host more than the commit.
 Neither commit reached the guide's 21 to 23 ms or 23,000 deliveries a CPU-second, which are of runs of the whole minute on a quiet host. So only the two commits can be compared here.
+
+## The fixes after `598afa08`
+
+Each table is of alternating runs over WebSocket, with no warm-up run, on a 32-core VM that ran nothing else. Every promise held in each of Hawser's. The later fixes of the release were not measured.
+
+Both of these were built with `--profile bench`, and played the workload as it is. The host withheld under 3 CPU-seconds from each run.
+
+| Run | Commit | Excess p50 | Excess p99 | Relays' CPU | Deliveries a CPU-second | Longest removal | Clients' CPU | On disk |
+|---|---|---|---|---|---|---|---|---|
+| 1 | `598afa08` | 9.8 ms | 33.7 ms | 384.5 s | 21,758 | 272 ms | 673 s | 3.1 GB |
+| 2 | `f1e857bb` | 10.0 ms | 34.8 ms | 389.0 s | 21,507 | 279 ms | 701 s | 3.3 GB |
+| 3 | `598afa08` | 9.9 ms | 29.5 ms | 384.8 s | 21,741 | 278 ms | 670 s | 3.1 GB |
+| 4 | `f1e857bb` | 10.1 ms | 27.5 ms | 392.8 s | 21,302 | 273 ms | 713 s | 3.4 GB |
+| 5 | `598afa08` | 9.7 ms | 24.0 ms | 375.9 s | 22,258 | 275 ms | 661 s | 3.2 GB |
+| 6 | `f1e857bb` | 10.0 ms | 36.0 ms | 387.1 s | 21,615 | 270 ms | 699 s | 3.4 GB |
+
+The median p99 rose from 29.5 to 34.8 ms, which is above the earlier commit's range, though the ranges overlap. The relays' median CPU rose by 1%, the clients' by 5%, and the disks' use by 10%.
+
+On another VM, `dabe268` had a release build. `06dce360` had `--profile bench`, and no page loads, names, new days or stores, as the first has none. NATS 2.15.1 had `--peer-streams 72`.
+*Stolen* is in CPU-seconds, and was counted for the second and third of each three together.
+
+| Run | Program | Stolen | Excess p50 | Excess p99 | Relays' CPU | Deliveries a CPU-second | On disk |
+|---|---|---|---|---|---|---|---|
+| 1 | `dabe268` | 24 | 13.4 ms | 25.5 ms | 368.3 s | 22,729 | 2.3 GB |
+| 2 | `06dce360` | 13 | 9.8 ms | 24.3 ms | 389.4 s | 21,492 | 3.3 GB |
+| 3 | NATS | | 7.0 ms | 28.9 ms | 917.0 s | 9,106 | 0.59 GB |
+| 4 | `dabe268` | 8 | 13.3 ms | 24.8 ms | 371.6 s | 22,525 | 2.4 GB |
+| 5 | `06dce360` | 877 | 9.8 ms | 23.1 ms | 382.4 s | 21,890 | 3.2 GB |
+| 6 | NATS | | 338 ms | 1.30 s | 840.8 s | 9,920 | 0.56 GB |
+| 7 | `dabe268` | 826 | 24.1 ms | 61.9 ms | 425.6 s | 19,667 | 2.4 GB |
+| 8 | `06dce360` | 1,403 | 29.2 ms | 69.8 ms | 357.0 s | 23,440 | 3.2 GB |
+| 9 | NATS | | 125 ms | 437 ms | 930.2 s | 8,988 | 0.58 GB |
+
+Only the first three compare Hawser with NATS fairly, as the host was busy from about the sixth on. There Hawser's p99 is 0.84 of JetStream's, where the goal is 0.5.

@@ -197,7 +197,7 @@ fn an_iphones_tag_is_known_in_another_container() {
     assert_cleared(|has_place| {
         let name = b"com.apple.quicktime.location.ISO6709";
         let [_, value] = tag(has_place);
-        [b"FLV\x01\0\x24", if has_place { name } else { &[b' '; 36] }, &b"\x02\0\x18"[..], &value]
+        [&b"FLV\x01\0\x24"[..], if has_place { name } else { &[b' '; 36] }, b"\x02\0\x18", &value]
             .concat()
     });
 }
