@@ -123,7 +123,7 @@ In all six, the log had 316 bytes a record, and devices were sent 396 to 398 for
 These runs show no cost. The relays' median CPU is 1.5% higher, which is within the earlier commit's range, though it is 4.8% higher in the quietest pair. The p99 follows the host more than the commit.
 Neither commit reached the guide's 21 to 23 ms or 23,000 deliveries a CPU-second, which are of runs of the whole minute on a quiet host. So only the two commits can be compared here.
 
-## The fixes after `598afa08`
+## The whole release after 598afa08
 
 Each table is of alternating runs over WebSocket, with no warm-up run, on a 32-core VM that ran nothing else. Every promise held in each of Hawser's. The later fixes of the release were not measured.
 
