@@ -1,8 +1,8 @@
 # A restored phone was not always corrected
 
-Bug: VP1, VP2, VP3, VP4, VP8, UW1, UW2, UW3, UW4, UW5
+Bug: VP1, VP2, VP3, VP4, VP8, UW1, UW2, UW3, UW4, UW5, SP1, SP3, SP5
 
-Found by: two independent tests of the fix of [EH1](eh1-a-backup-brings-back-a-deleted-message.md), which caused VP3, UW1 and UW4.
+Found by: two independent tests of the fix of [EH1](eh1-a-backup-brings-back-a-deleted-message.md), which caused VP3, UW1 and UW4. A third, of this fix, found the last three.
 
 | | How it showed | Cause |
 |---|---|---|
@@ -16,9 +16,12 @@ Found by: two independent tests of the fix of [EH1](eh1-a-backup-brings-back-a-d
 | UW1 | A corrected caption took its file | The same |
 | VP8 | A linked device kept an edited message's old words | The same, so nothing was passed on. And a device that had not asked ignored answers |
 | UW4 | The bindings gave no event for a correction | It changed only positions that every reader had passed |
+| SP1 | Her own edit that had waited offline corrected nothing | Its proof had the cursor at which it was queued, which was before the backup's edit. It is now signed as it is first encrypted |
+| SP3 | A device that restored, shared and was revoked before it had a seat never asked | Only backups carried open questions. Parcels now do too |
+| SP5 | `edit`, `delete` and `react` denied that an outdated message was there | They looked for its words |
 
 **Fix.** [Three rules](../decisions/a-restored-phone-asks-its-groups.md#the-second-design): a message whose words are outdated stays a message, the ledger dates every change however it was learnt, and a change carries its device's proof.
-An aside no longer waits for lookups, a new device takes any answer, and each correction appends an entry that names its message.
+An aside no longer waits for lookups, a new device takes any answer, and each correction appends an entry that names its message. [SP4](sp4-a-member-with-a-storage-limit-does-not-answer.md) is left.
 
 **Cost.** An edit or a deletion is 90 bytes longer, on the wire and in each store.
 

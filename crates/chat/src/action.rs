@@ -120,7 +120,7 @@ impl GroupAction {
         let may_be_admin = || group.is_admin(device.account()) || group.awaits_succession();
         match (traits.target.map(|it| it.record), traits.sender) {
             _ if !traits.fits => Err(ActionError::DoesNotFit(traits.limits)),
-            (Some(record), _) if target.and_then(MessageView::text).is_none() => {
+            (Some(record), _) if !target.is_some_and(MessageView::is_amendable) => {
                 Err(ActionError::NoMessage(record))
             }
             (Some(record), Sender::Author) if !is_own => Err(ActionError::NotAuthor(record)),

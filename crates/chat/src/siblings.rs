@@ -491,6 +491,8 @@ impl Siblings {
         self.channels.replace_lost(device, turn);
         let result = self.inbox.advance(device, store, (&mut self.intake, &mut self.orders), turn);
         turn.partial.drain(..).for_each(|(from, group)| self.claims.note_partial(from, group));
+        turn.questions_in.drain(..).for_each(|(group, end)| self.rechecks.take_over(group, end));
+        turn.questions_out = self.rechecks.all_open_questions();
         result?;
         let (marks, orders) = (&mut self.marks, &mut self.orders);
         self.claims.advance(device, store, (&self.inbox, &self.intake), (marks, orders), turn)?;
@@ -547,6 +549,9 @@ struct Turn {
     losses: usize,
     /// The sender and the group of each parcel that has not been taken whole.
     partial: Vec<(DeviceId, GroupId)>,
+    /// The questions that parcels have brought, and those that are to go with the ones that it sends.
+    questions_in: Vec<(GroupId, u64)>,
+    questions_out: BTreeMap<GroupId, BTreeSet<u64>>,
 }
 
 impl Turn {

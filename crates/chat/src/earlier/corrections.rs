@@ -25,6 +25,8 @@ const BYTES: usize = 8000;
 /// How many of the ledger's pages are read for that, and about how many messages.
 const PAGES: usize = 64;
 const MESSAGES: usize = 4096;
+/// How many members' tries to change one absent message are told of. Only its author's can count.
+const TRIES: usize = 8;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Correction {
@@ -33,6 +35,8 @@ pub(crate) struct Correction {
     fate: Fate,
     /// It is empty if the correction's sender needs none.
     proof: Bytes,
+    /// Whose the message must be, if the correction's sender no longer has it to see.
+    author: Option<AccountId>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -77,36 +81,23 @@ impl Knowledge {
         });
         let edited = page.edited_in().filter(|&(of, by, at)| is_meant(by) && is_news(of, at));
         let edited = edited.map(|it| it.0).min().unwrap_or(end)..end;
-        let gone = page.edits_by(self.me).filter(|&(of, at)| is_news(of, at));
+        let gone =
+            page.edits().filter(|&(of, by, at)| self.authority().covers(by) && is_news(of, at));
         deleted.map(|it| it.0).chain(edited).chain(gone.map(|it| it.0)).collect()
     }
 
     /// Its correction to the message in a record, and the record of that change.
-    fn tell(
-        &self,
-        page: &Page,
-        record: u64,
-        said: Option<&MessageView>,
-    ) -> Option<(Correction, u64)> {
+    fn tell(&self, page: &Page, record: u64, said: &MessageView) -> Option<(Correction, u64)> {
         let deletion = |by| {
             let deleted_in = page.date_of(Deletion { record, by })?;
             Some((if by.is_some() { Fate::Deleted } else { Fate::DeletedByAdmin }, deleted_in))
-        };
-        let edit = |edited_in| (Fate::Edited(edited_in), edited_in);
-        let Some(said) = said else {
-            // Without the message, nothing shows that another member had the right to change it.
-            let by = Deletion::among(page.deletions(), record, self.me).map(|it| it.by);
-            let deleted = by.filter(|it| it.is_some() || self.is_admin).and_then(deletion);
-            let (fate, at) =
-                deleted.or_else(|| Some(edit(page.last_edit(record, self.me)?.record)))?;
-            return Some((Correction { record, fate, proof: Bytes::new() }, at));
         };
         let author = said.sender.account;
         let (fate, at) = match said.words {
             _ if said.expires_ms.is_some() => return None,
             Words::Deleted => deletion(Some(author))?,
             Words::DeletedByAdmin => deletion(None)?,
-            _ => edit(said.edited_in()),
+            _ => (Fate::Edited(said.edited_in()), said.edited_in()),
         };
         let is_askers = match fate {
             Fate::DeletedByAdmin => self
@@ -117,7 +108,21 @@ impl Knowledge {
         };
         let proof = if is_askers && !self.is_admin { said.proof() } else { Bytes::new() };
         let counts = self.authority().covers(author) || !proof.is_empty();
-        counts.then_some((Correction { record, fate, proof }, at))
+        counts.then_some((Correction { record, fate, proof, author: None }, at))
+    }
+
+    /// The same for each change that was tried, if the device lacks the message.
+    fn tell_of_absent(&self, page: &Page, record: u64) -> Vec<(Correction, u64)> {
+        let deletions = page.deletions().range(Deletion { record, by: None }..);
+        let deletions = deletions.take_while(|it| it.record == record).filter_map(|it| {
+            let fate = if it.by.is_some() { Fate::Deleted } else { Fate::DeletedByAdmin };
+            Some((it.by, fate, page.date_of(*it)?))
+        });
+        let edits = page.edits_of(record).map(|(by, at)| (Some(by), Fate::Edited(at), at));
+        let tries = deletions.chain(edits).filter(|it| self.is_admin || it.0 == Some(self.me));
+        let tell =
+            |(author, fate, at)| (Correction { record, fate, proof: Bytes::new(), author }, at);
+        tries.take(TRIES).map(tell).collect()
     }
 }
 
@@ -162,13 +167,17 @@ pub(crate) fn corrections<S: Store>(
         let all = knowledge.candidates(&page, next.min(records.end), &is_news);
         let all = Vec::from_iter(all.range(records.clone()).copied());
         for (item, &record) in store.messages(group, &all)?.iter().zip(&all) {
-            let told = knowledge.tell(&page, record, item.as_ref().and_then(Item::said));
-            let Some((correction, _)) = told.filter(|it| is_news(record, it.1)) else { continue };
-            bytes += encode(&correction).len();
-            if found.len() == CORRECTIONS || bytes > BYTES {
+            let told = match item.as_ref().and_then(Item::said) {
+                Some(said) => Vec::from_iter(knowledge.tell(&page, record, said)),
+                None => knowledge.tell_of_absent(&page, record),
+            };
+            let news =
+                Vec::from_iter(told.into_iter().filter(|it| is_news(record, it.1)).map(|it| it.0));
+            bytes += news.iter().map(|it| encode(it).len()).sum::<usize>();
+            if found.len() + news.len() > CORRECTIONS || bytes > BYTES {
                 return Ok((found, record));
             }
-            found.push(correction);
+            found.extend(news);
         }
         read += all.len();
         records.start = next;
@@ -192,7 +201,8 @@ pub(crate) fn correct<S: Store>(
             continue;
         };
         let (record, author) = (correction.record, said.sender.account);
-        if is_own(item) || !said.is_amendable() || !seen.insert(record) {
+        let is_others = correction.author.is_some_and(|it| it != author);
+        if is_own(item) || !said.is_amendable() || is_others || !seen.insert(record) {
             continue;
         }
         let fate = match correction.fate {

@@ -236,9 +236,15 @@ impl Page {
         self.edits.get(&(record, author))
     }
 
-    /// Each message that is not here and that this account has tried to edit, and the record of her last try.
-    pub(super) fn edits_by(&self, author: AccountId) -> impl Iterator<Item = (u64, u64)> {
-        self.edits.iter().filter(move |it| it.0.1 == author).map(|(key, it)| (key.0, it.record))
+    /// Each message that is not here and that somebody has tried to edit, who has, and in which record she last did.
+    pub(super) fn edits(&self) -> impl Iterator<Item = (u64, AccountId, u64)> {
+        self.edits.iter().map(|(key, it)| (key.0, key.1, it.record))
+    }
+
+    /// Those of one message.
+    pub(super) fn edits_of(&self, record: u64) -> impl Iterator<Item = (AccountId, u64)> {
+        let from = self.edits.range((record, AccountId::default())..);
+        from.take_while(move |(key, _)| key.0 == record).map(|(key, it)| (key.1, it.record))
     }
 
     /// The responses to a record, each with its own record and its person.

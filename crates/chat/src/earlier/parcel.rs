@@ -34,7 +34,7 @@ pub(crate) struct Parcel {
     /// Only a backup says so, as siblings share their mutes otherwise.
     #[serde(skip)]
     pub(crate) is_muted: bool,
-    /// In a backup, the records from which its maker was still asking the group what has changed.
+    /// The records from which its maker was still asking the group what has changed.
     #[serde(skip)]
     pub(crate) questions: BTreeSet<u64>,
     /// The position and the record of each message with a file, on the device that makes it.
@@ -132,7 +132,7 @@ impl Parcel {
         }
         let all = self.messages.iter().map(|it| &it.details).enumerate();
         let details = Vec::from_iter(all.filter(|it| *it.1 != Details::default()));
-        match self.title.is_none() && details.is_empty() {
+        match self.title.is_none() && details.is_empty() && self.questions.is_empty() {
             _ if !self.used_names.is_empty() => encode(&(USED_NAMES, &self.used_names)),
             true => encode(&(PLAIN, self)),
             false => encode(&(FULL, self, &self.title, self.is_muted, &self.questions, details)),
@@ -163,16 +163,17 @@ impl Parcel {
         }
     }
 
-    /// Leaves what release `598afa08` can read of one with no title. Returns a parcel of the messages
-    /// that have lost anything by that, which a later release is to take first.
+    /// Leaves what release `598afa08` can read of one with no title. Returns a parcel of its questions and
+    /// the messages that have lost anything by that, which a later release is to take first.
     pub(crate) fn split_off_details(&mut self) -> Option<Self> {
         let detailed = self.messages.iter().filter(|it| it.details != Details::default());
         let messages = Vec::from_iter(detailed.cloned());
-        if messages.is_empty() || self.title.is_some() {
+        if (messages.is_empty() && self.questions.is_empty()) || self.title.is_some() {
             return None;
         }
         self.messages.retain_mut(|it| !std::mem::take(&mut it.details).is_outdated);
-        Some(Self { messages, ..Self::new(self.group) })
+        let questions = std::mem::take(&mut self.questions);
+        Some(Self { messages, questions, ..Self::new(self.group) })
     }
 
     pub(crate) fn is_empty(&self) -> bool {

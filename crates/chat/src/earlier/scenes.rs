@@ -272,7 +272,7 @@ pub fn changes_that_came_in_a_parcel_keep_their_dates<D: Driver>() {
     }
 }
 
-/// Bug UW2.
+/// Bugs UW2 and SP4.
 pub fn an_author_tells_of_changes_to_what_the_limit_has_taken<D: Driver>() {
     let (mut author, mut new) = (Phone::<D>::new(), Phone::<D>::new());
     author.read([1, 2, 3, 4].map(|it| ("eve", it, Payload::text(format!("m{it}")))));
@@ -285,6 +285,9 @@ pub fn an_author_tells_of_changes_to_what_the_limit_has_taken<D: Driver>() {
     author.read([("bo", 202, Payload::deletion(5)), ("bo", 203, Payload::edit(5, "forged"))]);
     new.correct(&author.corrections_from(6));
     assert_eq!(new.lines(), ["-", "?", "-", "?", "m5"]);
+    author.read([("cy", 204, Payload::edit(5, "true"))]);
+    new.correct(&author.corrections_from(6));
+    assert_eq!(new.lines()[4], "?");
 }
 
 /// Bug ZD2.

@@ -136,6 +136,7 @@ impl Inbox {
             Some(parcel) => {
                 let outcome = intake.import(device, store, (&parcel, Origin::Sibling))?;
                 orders.pass_on(device, (parcel.group, Some(self.0[at].from)), &outcome, now_ms);
+                turn.questions_in.extend(parcel.questions.iter().map(|it| (parcel.group, *it)));
                 turn.losses += usize::from(outcome.left_out.keys().any(|it| it.is_loss()));
                 outcome.left_out.is_empty()
             }

@@ -239,7 +239,7 @@ impl Order {
         }
         let (to, now_ms) = (self.to, turn.now_ms);
         let is_taken = match step {
-            Step::Parcel(at) => self.send_parcel(device, store, intake, (channel, at), now_ms)?,
+            Step::Parcel(at) => self.send_parcel(device, store, intake, (channel, at), turn)?,
             Step::Survey => self.survey(device, store, marks, channel, now_ms)?,
             Step::Open => {
                 let note = match self.scope {
@@ -389,7 +389,7 @@ impl Order {
         store: &mut S,
         intake: &Intake,
         (channel, at): (GroupId, usize),
-        now_ms: u64,
+        &Turn { now_ms, ref questions_out, .. }: &Turn,
     ) -> Result<bool, S::Error> {
         let (to, &Progress { group, ref outstanding, .. }) = (self.to, &self.groups[at]);
         let (mut parcel, rest) = outstanding.next(store, &self.packing(device, group))?;
@@ -397,6 +397,9 @@ impl Order {
         let seat = view.filter(|it| it.is_staying(to)).and_then(|it| it.seated_in(to));
         if seat.is_none() && !parcel.messages.is_empty() {
             parcel.title = Some(intake.title(device, group));
+        }
+        if !parcel.messages.is_empty() {
+            parcel.questions = questions_out.get(&group).cloned().unwrap_or_default();
         }
         let turn = if parcel.ends_turn() { self.groups.len() - 1 } else { at };
         let details = parcel.split_off_details().map(|it| (it, true));

@@ -30,6 +30,8 @@ const WAITING: usize = 4096;
 /// A device gives one group at most so many answers in this time, so questions cannot spend its quota.
 const BURST: u8 = 4;
 const BURST_MS: u64 = DAY_MS / 24;
+/// How many questions a sibling can leave it with, in one group.
+const INHERITED: usize = 16;
 /// About how many of a group's devices are witnesses.
 const WITNESSES: u64 = 16;
 /// How long it rests between two passes over a group's ledger.
@@ -89,6 +91,18 @@ impl Rechecks {
         let Asking { questions, open, .. } = self.asking.entry(group).or_default();
         questions.extend((!questions.contains(&end)).then_some(end));
         open.insert(end);
+    }
+
+    /// A sibling has sent messages about which it was still asking, and may be gone before the answer.
+    pub(super) fn take_over(&mut self, group: GroupId, end: u64) {
+        let open = self.open_questions(group);
+        if !open.contains(&end) && open.len() < INHERITED {
+            self.ask(group, end);
+        }
+    }
+
+    pub(super) fn all_open_questions(&self) -> BTreeMap<GroupId, BTreeSet<u64>> {
+        self.asking.iter().map(|(group, it)| (*group, it.open.clone())).collect()
     }
 
     pub(super) fn open_questions(&self, group: GroupId) -> BTreeSet<u64> {

@@ -34,7 +34,6 @@ impl Group {
         cx: &mut Scope,
     ) -> Result<MessageId, CommandError> {
         self.check_may_write(self.outbox.is_full(), cx)?;
-        let content = content.proved(&cx.device.identity, cx.group, self.feed.cursor());
         let id = self.outbox.push(content, self.intents.last_id(), cx);
         self.outbox.date_newest(cx);
         if let Some(hold) = self.hold(id, cx.group, cx.device) {
@@ -354,6 +353,7 @@ impl Group {
             is_starting_direct: self.is_starting_direct(),
             lacks_keys: member.is_none() || self.doubt.is_open(),
             has_backlog: !self.is_caught_up(),
+            cursor: self.feed.cursor(),
             may_be_copy: member.is_some_and(|it| it.metadata.copied),
             has_revoked_member: self.awaits_revocation(),
             has_departing_member: !self.removals.departing().is_empty(),

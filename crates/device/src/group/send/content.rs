@@ -58,14 +58,15 @@ impl Content {
     }
 
     /// Gives an edit or a deletion its [proof](Payload::prove), if there is room for that.
-    pub(in crate::group) fn proved(self, identity: &Identity, group: GroupId, cursor: u64) -> Self {
-        let Self::Payload(bytes) = &self else { return self };
+    pub(in crate::group) fn prove(&mut self, identity: &Identity, group: GroupId, cursor: u64) {
+        let Self::Payload(bytes) = self else { return };
         let proof = Payload::parse(bytes).and_then(|it| it.prove(identity, group, cursor));
-        let Some(proof) = proof else { return self };
+        let Some(proof) = proof else { return };
         // Protobuf merges messages that are joined, so fields that this version does not know stay.
         let field = Payload { proof: proof.into(), ..Payload::default() }.to_bytes();
-        let proved = [&bytes[..], &field].concat();
-        if proved.len() <= PAYLOAD_BYTES { Self::Payload(proved.into()) } else { self }
+        if bytes.len() + field.len() <= PAYLOAD_BYTES {
+            *bytes = [&bytes[..], &field].concat().into();
+        }
     }
 
     /// Unless its sender `is_waiting`, the others drop what they kept for it of earlier epochs.

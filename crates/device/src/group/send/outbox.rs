@@ -225,7 +225,9 @@ impl Outbox {
                 break;
             }
             let sequence = self.counters.taken + 1 + self.posted as u64;
-            let Some(ciphertext) = pending.seal(permit, roster, sequence, &mut seal, cx) else {
+            let Some(ciphertext) =
+                pending.seal(permit, (roster, facts.cursor), sequence, &mut seal, cx)
+            else {
                 break;
             };
             bytes += ciphertext.len();

@@ -32,6 +32,8 @@ pub(in crate::group) struct SendFacts {
     /// It has none for the current epoch, or does not believe the tree.
     pub(in crate::group) lacks_keys: bool,
     pub(in crate::group) has_backlog: bool,
+    /// The next record that the device will read.
+    pub(in crate::group) cursor: u64,
     /// Another copy of the device may have used its message keys.
     pub(in crate::group) may_be_copy: bool,
     pub(in crate::group) has_revoked_member: bool,

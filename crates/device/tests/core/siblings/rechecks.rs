@@ -103,7 +103,7 @@ fn a_member_hides_only_her_own_and_only_what_a_backup_brought() {
     apps.restore(new, &file).unwrap();
     apps.run(5000);
     // An answer which says that an admin has deleted each.
-    let answer = encode(&(1_u8, Vec::from_iter(records.iter().map(|it| (*it, 1_u8, "")))));
+    let answer = encode(&(1_u8, Vec::from_iter(records.iter().map(|it| (*it, 1_u8, "", 0_u8)))));
     assert!(apps.world.phones[OTHER].device.send_aside(group, answer.into(), apps.world.now_ms));
     apps.run(5000);
     assert_eq!(apps.reads(new, group), ["old", "-", "read here"]);
@@ -164,7 +164,7 @@ fn any_member_proves_to_her_what_she_changed_herself_and_can_make_nothing_up() {
     proofs.extend(Payload::deletion(kept).prove(apps.device(OTHER).identity(), group, 99));
     for proof in &proofs {
         for fate in [vec![0], vec![1], vec![2, 99]] {
-            let answer = [encode(&(1_u8, 1_u8, kept)), fate, encode(proof)].concat();
+            let answer = [encode(&(1_u8, 1_u8, kept)), fate, encode(proof), vec![0]].concat();
             let now_ms = apps.world.now_ms;
             assert!(apps.world.phones[OTHER].device.send_aside(group, answer.into(), now_ms));
             apps.run(1000);
@@ -234,4 +234,26 @@ fn an_author_tells_that_an_admin_has_deleted_her_message() {
     apps.restore(new, &file).unwrap();
     apps.run(10_000);
     assert_eq!(apps.reads(new, group), ["-", "kept"]);
+}
+
+/// Bug SP1.
+#[test]
+fn her_edit_that_waited_offline_is_proved_to_be_the_later() {
+    let (mut apps, group) = crew();
+    let laptop = apps.link(OWNER, false);
+    apps.run(5000);
+    let code = apps.say(OWNER, group, Payload::text("code 1"));
+    apps.world.go_offline(laptop);
+    apps.say(OWNER, group, Payload::edit(code, "code 2"));
+    let file = apps.back_up(OWNER);
+    apps.queue(laptop, group, Payload::edit(code, "code 3"));
+    apps.world.go_online(laptop);
+    apps.run(5000);
+    assert_eq!(apps.reads(OTHER, group), ["code 3"]);
+    apps.world.go_offline(laptop);
+    let new = replace(&mut apps);
+    apps.world.go_offline(ADMIN);
+    apps.restore(new, &file).unwrap();
+    apps.run(10_000);
+    assert_eq!(apps.reads(new, group), ["-"]);
 }

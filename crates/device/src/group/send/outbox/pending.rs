@@ -110,7 +110,7 @@ impl PendingMessage {
     pub(super) fn seal(
         &mut self,
         permit: SendPermit,
-        roster: &Roster,
+        (roster, cursor): (&Roster, u64),
         sequence: u64,
         seal: &mut impl FnMut(SendPermit, &[u8], &Content, &mut Scope) -> Option<Bytes>,
         cx: &mut Scope,
@@ -120,6 +120,7 @@ impl PendingMessage {
             if let (Content::Payload(payload), []) = (&mut self.content, &self.fingerprints[..]) {
                 let handles = roster.everyone().map(|it| it.person);
                 *payload = disambiguate(payload.clone(), handles, PAYLOAD_BYTES);
+                self.content.prove(&cx.device.identity, cx.group, cursor);
             }
             let (content, tag) = match self.refused {
                 Some(_) => (&Content::Blank, !self.tag),
