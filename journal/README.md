@@ -443,6 +443,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [TF2: A maker's own data keeps a location](bugs/tf2-a-makers-own-data-keeps-a-location.md)
 - [UO6: A restart passed over somebody's second phone for good](bugs/uo6-a-restart-passes-over-a-second-phone.md)
 - [SP4: A member with a storage limit does not answer for others' changes](bugs/sp4-a-member-with-a-storage-limit-does-not-answer.md)
+- [TH2: A revoked phone's proof can erase its owner's earlier messages](bugs/th2-a-revoked-phones-proof-erases-her-own-messages.md)
 
 ### Fixed
 

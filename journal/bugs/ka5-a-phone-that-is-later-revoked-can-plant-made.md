@@ -22,4 +22,6 @@ Other members know better, but they may be gone, or lie. So the laptop takes bot
 | Keep authors' signatures | Earlier releases stored none, and each would be lasting proof of who said what |
 | Ask the user at a revocation whether the phone was stolen, and since when | This could work. It needs each imported message's source to be stored, and a new question in every app, so it was not built |
 
+An independent reading found the proof sound for rules on the taker alone, and the attempt weak, as it only restores the first rule. Asking the user is a fix left to try.
+
 **Test.** `a_new_phone_takes_no_made_up_history_from_one_that_is_then_revoked`, expected to fail.

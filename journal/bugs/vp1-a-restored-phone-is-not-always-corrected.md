@@ -23,6 +23,6 @@ Found by: two independent tests of the fix of [EH1](eh1-a-backup-brings-back-a-d
 **Fix.** [Three rules](../decisions/a-restored-phone-asks-its-groups.md#the-second-design): a message whose words are outdated stays a message, the ledger dates every change however it was learnt, and a change carries its device's proof.
 An aside no longer waits for lookups, a new device takes any answer, and each correction appends an entry that names its message. [SP4](sp4-a-member-with-a-storage-limit-does-not-answer.md) is left.
 
-**Cost.** An edit or a deletion is 90 bytes longer, on the wire and in each store.
+**Cost.** An edit or a deletion is 90 bytes longer, on the wire and in each store. The proofs brought [TH2](th2-a-revoked-phones-proof-erases-her-own-messages.md).
 
 **Test.** Those of `siblings::rechecks`, and on both stores `an_outdated_message_travels_and_takes_later_changes`, `changes_that_came_in_a_parcel_keep_their_dates` and `an_author_tells_of_changes_to_what_the_limit_has_taken`. Each bug has its script in `audit/bugs/device`.

@@ -14,6 +14,8 @@ Open: A script that resumes `read --after` is not given earlier messages that a 
 
 **Proof that no work mends the order.** A reader has been given Ben's second message, and a restore then brings his first. Giving her that now breaks its sender's order, and not giving it is this bug. Holding back the second is no way out, as a restore can come on any day.
 A second cursor, of arrivals, would let a script choose the other fault. That is a new interface, and was not built. `read --all` has every message, in order.
+
+An independent reading found that the patch flips one flag and is no real attempt, and that the proof holds only for one cursor. So the second cursor is a fix left to try.
 Nothing that the device was a member for is missed in silence: a hole has had its `gap`.
 
 **Test.** `audit/bugs/device/yp3_earlier_messages_arrive_behind_a_reader.py`, expected to fail.

@@ -73,8 +73,8 @@ impl Client {
         Ok(Exchange { sending, receiving, lost, refusal })
     }
 
-    /// The user's messages, encrypted under a passphrase of at least 12 characters. It holds no group's
-    /// keys, no disappearing messages and no copies of files.
+    /// The user's messages, encrypted under a passphrase of at least 12 characters. It holds the files
+    /// that this device has fetched, but no group's keys and no disappearing messages.
     pub async fn back_up(&self, passphrase: String) -> Result<Vec<u8>> {
         Ok(call(self.0.back_up(&passphrase)).await?.0)
     }

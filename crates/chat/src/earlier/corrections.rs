@@ -1,7 +1,7 @@
 //! What has become of messages since a backup was made, by the word of the group's members.
 //!
 //! A correction has no words, and only hides. It counts from somebody who could delete the message now,
-//! or with the [proof](Payload::prove) that the user made that change herself. It counts only for a
+//! or with the [proof](Payload::prove) that the user changed a message of her own. It counts only for a
 //! message that the device has not read itself.
 
 use std::collections::BTreeSet;
@@ -58,7 +58,7 @@ pub(crate) enum Authority {
 pub(crate) struct Knowledge {
     pub(crate) me: AccountId,
     pub(crate) is_admin: bool,
-    /// It also proves to these people those that they have made.
+    /// It also proves to these people those that they have made to their own messages.
     pub(crate) askers: BTreeSet<AccountId>,
 }
 
@@ -99,13 +99,7 @@ impl Knowledge {
             Words::DeletedByAdmin => deletion(None)?,
             _ => (Fate::Edited(said.edited_in()), said.edited_in()),
         };
-        let is_askers = match fate {
-            Fate::DeletedByAdmin => self
-                .askers
-                .iter()
-                .any(|it| page.date_of(Deletion { record, by: Some(*it) }).is_some()),
-            _ => self.askers.contains(&author),
-        };
+        let is_askers = self.askers.contains(&author);
         let proof = if is_askers && !self.is_admin { said.proof() } else { Bytes::new() };
         let counts = self.authority().covers(author) || !proof.is_empty();
         counts.then_some((Correction { record, fate, proof, author: None }, at))
@@ -206,13 +200,9 @@ pub(crate) fn correct<S: Store>(
             continue;
         }
         let fate = match correction.fate {
-            Fate::DeletedByAdmin if authority == Authority::Author(author) => {
-                correction.proved(group, own).or(Some(Fate::Deleted))
-            }
+            Fate::DeletedByAdmin if authority == Authority::Author(author) => Some(Fate::Deleted),
             fate if authority.covers(author) => Some(fate),
-            fate if fate == Fate::DeletedByAdmin || author == own.id() => {
-                correction.proved(group, own)
-            }
+            _ if author == own.id() => correction.proved(group, own),
             _ => None,
         };
         match fate {

@@ -257,3 +257,33 @@ fn her_edit_that_waited_offline_is_proved_to_be_the_later() {
     apps.run(10_000);
     assert_eq!(apps.reads(new, group), ["-"]);
 }
+
+/// What her new phone reads of one message, once a member has shown it a deletion that the thief of her
+/// revoked phone has signed.
+fn after_a_forged_deletion(author: usize, deletion: fn(u64) -> Payload, fate: u8) -> Vec<String> {
+    let (mut apps, group) = crew();
+    let record = apps.say(author, group, Payload::text("kept"));
+    let file = apps.back_up(OWNER);
+    let new = replace(&mut apps);
+    apps.restore(new, &file).unwrap();
+    apps.run(5000);
+    let proof = deletion(record).prove(apps.device(OWNER).identity(), group, record + 1);
+    let answer = encode(&(1_u8, 1_u8, record, fate, proof.unwrap(), 0_u8));
+    assert!(apps.world.phones[OTHER].device.send_aside(group, answer.into(), apps.world.now_ms));
+    apps.run(5000);
+    apps.reads(new, group)
+}
+
+#[test]
+fn a_revoked_phones_proof_erases_nobody_elses_message() {
+    assert_eq!(after_a_forged_deletion(AUTHOR, Payload::deletion, 0), ["kept"]);
+    assert_eq!(after_a_forged_deletion(AUTHOR, Payload::admin_deletion, 1), ["kept"]);
+}
+
+/// Bug TH2.
+#[test]
+#[should_panic(expected = "her message is erased")]
+fn a_revoked_phones_proof_erases_no_message_of_her_own() {
+    let left = after_a_forged_deletion(OWNER, Payload::deletion, 0);
+    assert_eq!(left, ["kept"], "her message is erased");
+}
