@@ -1549,3 +1549,5 @@ Each says whether a fix has been tried since `414cbc76`.
 - [SR1: A renewal that was kept for a lag was its connection's last](bugs/sr1-a-kept-renewal-was-a-connections-last.md)
 - [SR4: A backup lacked the renewals that were kept for a lag](bugs/sr4-a-backup-lacked-kept-renewals.md)
 - [TL1: A queue to devices had their records held for longer than it delayed them](bugs/tl1-a-queue-to-devices-held-records-for-seconds.md)
+- [SL1: A slow admin's long lease held messages that waited for a seating](bugs/sl1-a-long-lease-held-messages-that-awaited-a-seating.md)
+- [SL3: A sender who may not add was often not warned that a phone was passed by](bugs/sl3-a-sender-who-may-not-add-was-not-warned.md)

@@ -11,6 +11,6 @@ Found by: the review of what the guides admit at `598afa08`.
 **Fix.** Every member judges commits by that rule, those of 0.2.0 too, so it stays. But a member who may add anybody needs no such right. The leader now keeps the phone as *overdue*, and holds those members' messages until they have seated it.
 They do so on a list that a majority of the nodes has attested, which one captured relay cannot forge.
 
-**Limits.** Where only admins add, the others' messages go on until an admin connects, as waiting would let one member stop the group. They are warned, as in a full group. So is every sender on a cluster of one node, whose word alone must not outlast the date.
+**Limits.** Where only admins add, the others' messages go on until an admin connects, as waiting would let one member stop the group. They are warned, as in a full group. So is every sender on a cluster of one node, whose word alone must not outlast the date. A phone of 0.2.0 neither seats it nor warns.
 
 **Tests.** `a_new_phone_is_seated_however_long_every_member_stays_away` was the expected failure. `a_stale_invitations_phone_waits_for_an_admin_where_only_they_add_and_other_senders_are_told` has the first limit.

@@ -1,5 +1,8 @@
 //! A long addition is committed in batches, and keeps what each has done.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use hawser_device::{Change, GroupEvent, Intent, IntentId, Outcome, Via};
 use hawser_protocol::restart::Fact;
 use hawser_protocol::wire::{
@@ -89,6 +92,37 @@ fn a_slow_members_own_commit_to_a_large_fresh_tree_is_made_while_keys_change() {
     churn(&mut world, group, intent, 2500, 90_000);
     let outcome = world.phones[0].outcome(group, intent);
     assert!(matches!(outcome, Some(Outcome::Done { .. })), "{outcome:?}");
+}
+
+/// Bug SL1. Her commits never arrive, so she keeps each lease to its end.
+#[test]
+fn the_time_for_a_long_path_holds_up_no_message_that_waits_for_a_seating() {
+    let (mut world, group, people) = with_crowd(2500);
+    world.grant(0, group, Intent::AddPeople(people));
+    let lease_ms = Rc::new(Cell::new(0));
+    let seen = lease_ms.clone();
+    world.tamper = Box::new(move |phone, notice| {
+        if let (0, Some(notice::Kind::Turn(turn))) = (phone, &notice.kind) {
+            seen.set(turn.lease_ms);
+        }
+        vec![notice]
+    });
+    world.intercept = Box::new(|it| (it.about().subject == Subject::Commit).then(Vec::new));
+    world.phones[0].device.rename(group, "hall", world.now_ms).unwrap();
+    world.pump(0);
+    (0..600).for_each(|_| world.run(if lease_ms.get() < 10_000 { 100 } else { 0 }));
+    assert!(lease_ms.get() >= 10_000, "the control");
+    // Her spell in backoff, in which the lease yields to anybody, is over by then.
+    world.run(4100);
+    world.go_offline(0);
+    world.intercept = Box::new(|_| None);
+    let invitation = invite(&mut world, "p1", 1);
+    let tablet = world.unbox(invitation);
+    world.go_online(tablet);
+    world.run(2000);
+    world.send(2, group, "berth 4");
+    world.run(1500);
+    assert_eq!(world.phones[tablet].heard(group), ["berth 4"]);
 }
 
 /// Bug XL9. Each run is too short to claim all the key packages.

@@ -48,6 +48,10 @@ impl TurnBackoff {
         self.spells.get(&owner).is_some_and(|(_, until)| now < *until)
     }
 
+    pub(super) fn upload_from(&self) -> Option<Instant> {
+        self.upload_time.added_from()
+    }
+
     /// How long this person's next lease is, if its commit has a path of so many encryptions.
     pub(super) fn lease(
         &mut self,

@@ -49,6 +49,7 @@ use self::commit_check::{CommitCheck, only_removes};
 use self::cooldown::Cooldown;
 use self::fan_out::FanOut;
 pub use self::fan_out::GROUP_BYTES_PER_S;
+use self::moves::Demand;
 pub(crate) use self::moves::{Move, Task};
 use self::pacing::{Pacing, are_owned_by};
 use self::queue::CROWD;
@@ -66,7 +67,7 @@ use self::starved_senders::{Left, StarvedSenders};
 use self::suspended_proposals::SuspendedProposals;
 pub(crate) use self::tree_search::TreeSearch;
 use self::turned_away::TurnedAway;
-use self::turns::{Demand, Turns};
+use self::turns::Turns;
 use crate::origin::{Now, Origin};
 use crate::owner::{Candidate, Owner};
 use crate::room::Room;
@@ -175,7 +176,10 @@ impl CommitScheduler {
     pub(crate) fn under_way(&self, now: Instant) -> Option<Move> {
         let wait = self.turns.under_way(self.is_removing(), now)?;
         let doubtful = self.is_removing() && !self.recovery.has_quorum();
-        match self.turns.reseating_since().filter(|_| doubtful).map(|at| at + DOUBTFUL_RESEAT) {
+        let reseat =
+            self.turns.reseating_since().filter(|_| doubtful).map(|at| at + DOUBTFUL_RESEAT);
+        let upload = self.turns.cut_short_at(|holder| self.seat_offers.has_sender_besides(holder));
+        match reseat.into_iter().chain(upload).min() {
             Some(until) if now >= until => None,
             until => Some(wait.waking_by(until)),
         }

@@ -2,6 +2,8 @@
 
 use std::time::Instant;
 
+use hawser_protocol::DeviceId;
+
 use crate::origin::Origin;
 
 pub(crate) enum Move {
@@ -38,4 +40,18 @@ pub(crate) enum Task {
     Rejoin,
     Repair,
     Reseat,
+}
+
+/// What the next turn has to allow for.
+pub(super) struct Demand<'a> {
+    /// Whether any device is to be removed, and whether this one is.
+    pub(super) removing: bool,
+    pub(super) is_going: &'a dyn Fn(DeviceId) -> bool,
+    pub(super) is_asker: &'a dyn Fn(DeviceId) -> bool,
+    /// When the first removal that is waiting was asked for.
+    pub(super) asked_at: Option<Instant>,
+    /// Whether the group takes no messages, so that there are no senders to leave time for.
+    pub(super) halted: bool,
+    /// Whether a device may be invited to rejoin before the removals are committed.
+    pub(super) may_rejoin: bool,
 }

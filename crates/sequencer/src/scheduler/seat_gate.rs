@@ -9,7 +9,7 @@ use hawser_protocol::{DeviceId, PostHeader};
 
 use super::CommitScheduler;
 use super::moves::{Move, Task};
-use super::seatings::{Ground, Selection, may_add};
+use super::seatings::{Selection, may_add};
 use crate::origin::{Now, Origin};
 use crate::owner::{Candidate, Owner};
 use crate::room::Room;
@@ -30,9 +30,7 @@ impl CommitScheduler {
             return false;
         }
         let may_add = may_add(sender.device, &self.tip, state);
-        let can_seat = |ground| may_add || ground == Ground::Due;
-        let due = self.seatings.due_but(in_grace).filter(|(_, ground)| can_seat(*ground));
-        !self.seat_offers.admits((sender, may_add), header, due.map(|(ticket, _)| ticket))
+        !self.seat_offers.admits((sender, may_add), header, self.seatings.due_but(in_grace))
     }
 
     pub(crate) fn is_suspended(&self, member: DeviceId, state: &State, now: Now) -> bool {

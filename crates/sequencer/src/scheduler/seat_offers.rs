@@ -162,7 +162,8 @@ impl SeatOffers {
         self.seated_epoch
     }
 
-    /// Whether a message may enter the log. The `due` devices are those that its sender could seat.
+    /// Whether a message may enter the log. A sender that cannot seat a `due` device must offer all the
+    /// same, as only the answer tells it that the device is passed by.
     pub(super) fn admits(
         &self,
         (sender, may_add): (Origin, bool),
@@ -250,6 +251,12 @@ impl SeatOffers {
     /// The first ticket after those that a member's offer covers, if it has messages.
     pub(super) fn end(&self, member: DeviceId) -> Option<Ticket> {
         self.offers.get(&member).filter(|it| it.last_sequence > 0).map(|it| it.tickets.end)
+    }
+
+    /// Whether the messages of any other member wait for a seating.
+    pub(super) fn has_sender_besides(&self, member: DeviceId) -> bool {
+        let mut others = self.offers.iter().filter(|(device, _)| **device != member);
+        others.any(|(_, it)| it.released.is_none() && it.last_sequence > 0)
     }
 
     /// A member's offer, unless that is over.

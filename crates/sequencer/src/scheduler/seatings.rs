@@ -97,13 +97,10 @@ impl Seatings {
         self.due.values().map(|(ticket, seating)| (*ticket, seating.ground))
     }
 
-    /// The same, without these devices.
-    pub(super) fn due_but(
-        &self,
-        spared: &BTreeSet<DeviceId>,
-    ) -> impl Iterator<Item = (Ticket, Ground)> {
+    /// The tickets of all but these.
+    pub(super) fn due_but(&self, spared: &BTreeSet<DeviceId>) -> impl Iterator<Item = Ticket> {
         let due = self.due.values().filter(|(_, it)| !spared.contains(&it.add.device));
-        due.map(|(ticket, seating)| (*ticket, seating.ground))
+        due.map(|(ticket, _)| *ticket)
     }
 
     /// One that is here already keeps its ticket.

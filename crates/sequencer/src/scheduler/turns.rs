@@ -19,7 +19,7 @@ use hawser_protocol::{Denial, DeviceId};
 
 use super::attempts::Attempts;
 use super::backoff::TurnBackoff;
-use super::moves::{Move, Task};
+use super::moves::{Demand, Move, Task};
 use super::pacing::Spacing;
 use super::queue::{Queue, Waiter};
 use super::rejoin_turns::RejoinTurns;
@@ -72,20 +72,6 @@ enum Phase {
     },
     /// A commit is being replicated.
     Committing,
-}
-
-/// What the next turn has to allow for.
-pub(super) struct Demand<'a> {
-    /// Whether any device is to be removed, and whether this one is.
-    pub(super) removing: bool,
-    pub(super) is_going: &'a dyn Fn(DeviceId) -> bool,
-    pub(super) is_asker: &'a dyn Fn(DeviceId) -> bool,
-    /// When the first removal that is waiting was asked for.
-    pub(super) asked_at: Option<Instant>,
-    /// Whether the group takes no messages, so that there are no senders to leave time for.
-    pub(super) halted: bool,
-    /// Whether a device may be invited to rejoin before the removals are committed.
-    pub(super) may_rejoin: bool,
 }
 
 pub(crate) struct Turns {
@@ -242,6 +228,14 @@ impl Turns {
     pub(super) fn reseating_since(&self) -> Option<Instant> {
         let Phase::Leased { holder, .. } = self.phase else { return None };
         self.turn_terms(holder.device())?.reseat.then_some(self.leased_at)
+    }
+
+    /// When the present lease would have ended but for a long path, if a rejoin waits, or the messages of
+    /// anybody but its holder do.
+    pub(super) fn cut_short_at(&self, holds_up: impl Fn(DeviceId) -> bool) -> Option<Instant> {
+        let Phase::Leased { holder, .. } = self.phase else { return None };
+        let has_rejoiner = || self.queue.iter().any(Waiter::is_rejoining);
+        self.backoff.upload_from().filter(|_| holds_up(holder.device()) || has_rejoiner())
     }
 
     /// Whether a person has lately wasted a turn.

@@ -16,18 +16,23 @@ const REST: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct UploadTime {
-    /// When the present lease makes others wait, if it is such a one.
-    exclusive: Option<Range<Instant>>,
+    /// If the present lease is such a one: when it would have made others wait, and what has been added.
+    present: Option<(Range<Instant>, Duration)>,
     next: Option<Instant>,
 }
 
 impl UploadTime {
     /// Must precede every lease.
     pub(super) fn end(&mut self, now: Instant) {
-        if let Some(Range { start, end }) = self.exclusive.take() {
-            let end = end.min(now);
+        if let Some((Range { start, end }, extra)) = self.present.take() {
+            let end = now.min(end + extra);
             self.next = Some(end + REST * end.saturating_duration_since(start));
         }
+    }
+
+    /// When the time that has been added to the present lease begins.
+    pub(super) fn added_from(&self) -> Option<Instant> {
+        self.present.as_ref().map(|(span, _)| span.end)
     }
 
     /// What to add to a lease that would make others wait during this span.
@@ -36,7 +41,7 @@ impl UploadTime {
             return Duration::ZERO;
         }
         let extra = LONGEST.min(PER_ENCRYPTION * (path - SHORT_PATH) as u32);
-        self.exclusive = Some(span.start..span.end + extra);
+        self.present = Some((span, extra));
         extra
     }
 }

@@ -469,6 +469,12 @@ fn a_stale_invitations_phone_waits_for_an_admin_where_only_they_add_and_other_se
     world.run(60_000);
     assert!(is_saved(&world, 2, group));
     assert_eq!(world.view(2, group).passed_by(), 1);
+    // Bug SL3. Whatever it has offered of its own accord is over before it writes.
+    world.crash(2);
+    world.run(60_000);
+    world.send(2, group, "too early still");
+    world.run(1000);
+    assert_eq!(world.view(2, group).passed_by(), 1);
 
     world.send(0, group, "gate 4");
     world.go_online(0);
