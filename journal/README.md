@@ -1551,3 +1551,4 @@ Each says whether a fix has been tried since `414cbc76`.
 - [TL1: A queue to devices had their records held for longer than it delayed them](bugs/tl1-a-queue-to-devices-held-records-for-seconds.md)
 - [SL1: A slow admin's long lease held messages that waited for a seating](bugs/sl1-a-long-lease-held-messages-that-awaited-a-seating.md)
 - [SL3: A sender who may not add was often not warned that a phone was passed by](bugs/sl3-a-sender-who-may-not-add-was-not-warned.md)
+- [SP6: A linked device did not ask about a contact's group](bugs/sp6-a-linked-device-did-not-ask-about-a-contacts-group.md)

@@ -321,13 +321,14 @@ fn unchosen(group: GroupId, can_ask: bool, me: &Device) -> Option<String> {
     let group = me.group(group)?;
     match group.request() {
         Some(request) => Some(format!("a request from {}", line(&request.adder.person))),
-        None if can_ask && !group.is_inherited(me.id()) => {
-            let adder = group.adder().filter(|it| it.account != me.account())?;
-            Some(format!("a group that {} added you to", line(&adder.person)))
-        }
-        None => group.is_inherited(me.id()).then(|| {
-            let people = group.handles();
-            format!("a group that you have not accepted, of {}", names(people.iter()))
+        None if !can_ask && !group.is_inherited(me.id()) => None,
+        None => Some(match group.adder()? {
+            it if it.account != me.account() => {
+                format!("a group that {} added you to", line(&it.person))
+            }
+            _ => {
+                format!("a group that you have not accepted, of {}", names(group.handles().iter()))
+            }
         }),
     }
 }

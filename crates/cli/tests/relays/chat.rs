@@ -243,6 +243,12 @@ fn a_terminal_is_asked_before_a_name_picks_a_contacts_group_that_she_has_not_wri
     chat.shows("is a group that ana added you to. Do you mean that one?");
     chat.press("secret\n");
     chat.shows("nothing was done");
+    // Bug SP6.
+    let laptop = crate::earlier::link(&fleet, &bram, "laptop");
+    let chat = Chat::start(laptop.plain(&["chat", "Payroll"]));
+    chat.shows("Do you mean that one?");
+    chat.press("secret\n");
+    chat.shows("nothing was done");
     bram.ok(&["send", "Payroll", "a script is not asked"]);
     Chat::start(bram.plain(&["chat", "Payroll"])).shows("> ");
 }
