@@ -1552,3 +1552,4 @@ Each says whether a fix has been tried since `414cbc76`.
 - [SL1: A slow admin's long lease held messages that waited for a seating](bugs/sl1-a-long-lease-held-messages-that-awaited-a-seating.md)
 - [SL3: A sender who may not add was often not warned that a phone was passed by](bugs/sl3-a-sender-who-may-not-add-was-not-warned.md)
 - [SP6: A linked device did not ask about a contact's group](bugs/sp6-a-linked-device-did-not-ask-about-a-contacts-group.md)
+- [SP7: A name that a group had only while the device was away was not noted](bugs/sp7-a-name-was-missed-between-two-renamings.md)

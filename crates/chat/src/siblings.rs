@@ -18,7 +18,7 @@ mod used_names;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_device::internal::{decode, encode};
-use hawser_device::{Device, Event, GroupEvent, GroupView, LoadError, Received, Via};
+use hawser_device::{Device, Event, GroupEvent, GroupView, Label, LoadError, Received, Via};
 use hawser_protocol::limits::{DAY_MS, PERSON_DEVICES};
 use hawser_protocol::{AccountId, DeviceId, GroupId};
 use serde::{Deserialize, Serialize};
@@ -274,7 +274,13 @@ impl Siblings {
             if let GroupEvent::Entered(_) | GroupEvent::Renamed { .. } = event
                 && let Some(view) = device.group(*group)
             {
-                self.is_changed |= self.used_names.note_group(device, view);
+                self.is_changed |= self.used_names.note(device, view, view.name());
+                // The group may have another name by now, and a sibling may have missed the one before.
+                if let GroupEvent::Renamed { name, .. } = event
+                    && self.used_names.note_renaming(device, view, Label::parse(name).name)
+                {
+                    self.wake();
+                }
             }
             match event {
                 &GroupEvent::Aside { author, is_by_admin, ref bytes } => {

@@ -28,13 +28,16 @@ pub(super) struct UsedNames {
 }
 
 impl UsedNames {
-    /// Notes a group's present name, if it is the user's own. Her other devices there see that for
-    /// themselves. Returns whether it is news.
-    pub(super) fn note_group(&mut self, device: &Device, group: GroupView) -> bool {
-        let is_admin = || group.policy().is_some_and(|it| it.is_admin(device.account()));
-        let is_own = group.is_accepted() && !group.id().is_direct() && is_admin();
-        let name = group.name();
-        is_own && !name.is_empty() && self.all.len() < MOST && self.all.insert(fingerprint(name))
+    /// Notes a name that a group has had, if that is the user's own. Returns whether it is news.
+    pub(super) fn note(&mut self, device: &Device, group: GroupView, name: &str) -> bool {
+        let is_wanted = is_own(device, group) && !name.is_empty() && self.all.len() < MOST;
+        is_wanted && self.all.insert(fingerprint(name))
+    }
+
+    /// The same for a new name. Returns whether her other devices are to be told of all the names.
+    pub(super) fn note_renaming(&mut self, device: &Device, group: GroupView, name: &str) -> bool {
+        self.note(device, group, name);
+        is_own(device, group).then(|| self.tell_all()).is_some()
     }
 
     pub(super) fn contains(&self, name: &str) -> bool {
@@ -59,14 +62,13 @@ impl UsedNames {
         self.untold.insert(fingerprint(name));
     }
 
-    /// A channel has a new member.
     pub(super) fn tell_all(&mut self) {
         self.untold.clone_from(&self.all);
     }
 
     pub(super) fn advance(&mut self, device: &mut Device, turn: &mut Turn) {
         if !std::mem::replace(&mut self.has_looked, true) {
-            device.groups().for_each(|it| turn.is_changed |= self.note_group(device, it));
+            device.groups().for_each(|it| turn.is_changed |= self.note(device, it, it.name()));
         }
         if self.untold.is_empty() {
             return;
@@ -84,4 +86,9 @@ impl UsedNames {
             turn.note_step();
         }
     }
+}
+
+fn is_own(device: &Device, group: GroupView) -> bool {
+    let is_admin = || group.policy().is_some_and(|it| it.is_admin(device.account()));
+    group.is_accepted() && !group.id().is_direct() && is_admin()
 }

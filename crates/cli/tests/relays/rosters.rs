@@ -408,6 +408,19 @@ fn a_roster_makes_no_twin_of_a_renamed_group_that_no_roster_had_used() {
     hr.fails(&["roster", "apply", &file], 3, "a problem in 1 row");
 }
 
+/// Bug SP7.
+#[test]
+fn nor_under_a_name_that_the_group_had_only_while_the_device_was_away() {
+    let fleet = Fleet::start(1, "");
+    let [hr, ana] = ["hr", "ana"].map(|it| Member::enrol(&fleet, it, 0));
+    hr.ok(&["create", "Quay", "ana"]);
+    hr.ok(&["policy", "Quay", "--promote", "ana"]);
+    let group = hr.id("Quay");
+    ["Yard", "Dock"].into_iter().for_each(|name| _ = ana.ok(&["rename", &group, name]));
+    let file = write(&fleet, "crew.csv", "handle,group\nana,Yard\n");
+    hr.fails(&["roster", "apply", &file], 3, "a problem in 1 row");
+}
+
 /// Bug ZH6.
 #[test]
 fn a_roster_makes_no_twin_on_a_clerks_other_or_next_or_restored_device() {
