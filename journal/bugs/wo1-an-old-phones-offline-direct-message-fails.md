@@ -12,4 +12,6 @@ Open: On a cluster that has had a power cut, a first direct message that a 0.2.0
 
 **Why it stays.** Her phone can only send in generation 0 or fail, so Ben would have had to be given 0 before the relays had heard of her guess. That is safe only if the cold start lost nothing, which relays cannot tell. Otherwise it [loses confirmed messages](rr4-a-lost-conversations-id-can-still-be-used-again.md), which is worse than a failure that she is told of. Updating the phone, even with its queue, ends it.
 
+**Tried,** in [a patch](../tried/every-branch-begins-at-generation-0.patch): a log that had started cold gave generation 0 too. Two starts from one image then offered the same generation, and `no_two_restores_of_one_image_offer_the_same_generation_under_the_same_clocks` failed. That is the loss above, so it was undone.
+
 **Test.** `audit/bugs/device/wo1_an_old_phones_offline_direct_message_fails.py`, expected to fail.

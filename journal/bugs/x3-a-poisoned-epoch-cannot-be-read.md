@@ -177,8 +177,7 @@ and needs that adder to be honest and on this release. The device shows the othe
 But so did the thief of a removed phone: in `nor_does_it_get_any_epoch_from_a_later_member` he opened an epoch that the phone had read and erased. That weakens removal, so it was undone.
 
 No answer for those can be safe with today's trees. The later member's keys and tree are the same whether or not the asker entered its epochs, and a thief has the asker's leaf and signature keys.
-It would take new evidence: a forward-secure signature key in every leaf, which each member updates in every epoch, or the log from before the later member joined. Neither was built.
-The first changes every kind of leaf and the saved keys, and helps no leaf of an earlier release. The second can be of any size, and a request has 64 KiB.
+It takes new evidence: a forward-secure value in every leaf, or the log from before the later member joined. [Both have been tried](#two-kinds-of-new-evidence).
 
 A device that was added by a package whose secret it had erased also gets nothing once it is removed. It holds just what the thief of a phone that had joined by that package would.
 A victim that rejoins twice, and asks in between, gets no seal for its first gap from [a supplier that has missed all of that](je4-a-late-supplier-wiped-its-escrow.md#what-is-left).
@@ -214,7 +213,22 @@ overtakes one is kept with it, and applied again when it comes.
 `every_message_arrives_once_and_in_order_whatever_is_poisoned`, and [`escrow.rs`](../../crates/device/tests/core/escrow.rs) plays the attacks.
 `a_later_member_can_answer_for_the_epochs_after_its_adder_left` is the expected failure.
 
-**Checked independently.** The limits hold, but the last only for today's trees. Two fixes that change the format have not been built.
+**Checked independently.** The limits hold, but the last only for today's trees.
 
-**A cheaper form of the first,** which has not been built. A leaf could hold the end of a hash chain, whose owner erases one link as it enters each epoch. A victim would show the link for its gap, which no later thief has, and any member could check that against the leaf.
-It would cost 40 bytes in each leaf, and a few thousand hashes at each change of key. But a chain must name its first epoch, and a key package cannot, so it would not cover a member until its first change of key.
+## Two kinds of new evidence
+
+Each was built as a prototype, and run against the tests of removed victims and of thieves. No thief gained anything in those.
+
+| | [A hash chain in each leaf](../tried/a-hash-chain-in-each-leaf.patch) | [The victim shows the log](../tried/a-victim-shows-the-log.patch) |
+|---|---|---|
+| The evidence | A commit's leaf holds the end of a chain of 4,096 links, and its owner erases one in each epoch. The victim shows the link for its gap, which no later thief has | The commits from the poison to the later member's Welcome, which lead to its transcript hash. The first one's signature vouches for the old tree |
+| The answer is sealed to | The leaf | The leaf and its path. The transcript has no link |
+| The expected failure above | Passed | Passed |
+| A victim that has never changed its key | **Still lost the message.** A key package cannot name a chain's first epoch | Passed |
+| A member who came 120 commits after the poison | Passed | **Still lost the message.** A request has 64 KiB |
+| It costs | A longer leaf, and 4,096 hashes for each commit | Up to 64 KiB on the victim's disk, and in the log for each request |
+
+Both also failed for a victim that came in a batch of 300, but that scene had no control.
+
+So each narrows this case, and neither ends it. Neither helps if no member who could read the messages returns.
+They were not merged. Both change stored layouts and have no migration yet, and each gives an answer to fewer keys than today's, which nobody has attacked independently. A mistake there would weaken removal in every group.

@@ -34,4 +34,6 @@ Three more had one cause: what an edge's offer had decided could stand although 
 
 **What is left.** A relay's word still counts, as devices of 0.2.0 sign no Kept answer. And an Entry may name any member as the one who asked for the addition. A newcomer never sees the commit that has the asker's signature.
 
+**Tried,** in [a patch](../tried/an-edge-names-no-asker.patch): through an edge, the device went by the committer, whom a signature shows. The forgery then failed. But through an honest edge, a stranger's request that a contact had only carried became an ordinary group, which is [BK2](bk2-a-request-named-the-wrong-person.md) again. That needs no captured edge, so it was undone.
+
 **Tests.** `an_answer_that_an_edge_forges_leaves_a_request_one_on_every_device`, `a_block_that_an_edge_forges_has_no_offer_kept`, `what_another_device_has_signed_that_it_keeps_is_believed_through_an_edge`, and [the first case](../../audit/bugs/guards/zb3_an_edge_has_a_phone_write_an_answer.py). The first three rows of the first table have no test. Each of the second has one in [`forgeries.rs`](../../crates/device/tests/core/strangers/forgeries.rs), where `an_edge_that_names_a_contact_in_the_group_as_the_asker_leaves_a_request_one` is expected to fail.
