@@ -148,8 +148,11 @@ fn an_offer_that_an_edge_forges_is_not_kept_when_she_blocks_the_contact_that_it_
     let seat = Seat { group, record: 1, epoch: 9, adder, account: friend, ..<_>::default() };
     world.tell(VICTIM, seat);
     block(&mut world, VICTIM, "p0");
-    world.run(5000);
-    assert!(!world.phones[tablet].device.has_kept(group, 0));
+    world.run(500);
+    world.intercept = Box::new(|_| None);
+    world.crash(VICTIM);
+    world.run(10_000);
+    assert!([VICTIM, tablet].iter().all(|it| !world.phones[*it].device.has_kept(group, 0)));
 }
 
 /// Bug ZB3. The later offer would otherwise be what the group is judged by.
