@@ -147,6 +147,8 @@ fn an_offer_that_an_edge_forges_is_not_kept_when_she_blocks_the_contact_that_it_
         Box::new(|it| matches!(it.kind, Some(request::Kind::Enter(_))).then(Vec::new));
     let seat = Seat { group, record: 1, epoch: 9, adder, account: friend, ..<_>::default() };
     world.tell(VICTIM, seat);
+    world.run(500);
+    assert!(world.view(VICTIM, group).request().is_none(), "the control");
     block(&mut world, VICTIM, "p0");
     world.run(500);
     world.intercept = Box::new(|_| None);
