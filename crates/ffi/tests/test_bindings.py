@@ -382,12 +382,12 @@ class Bindings(unittest.TestCase):
         await cleo.stop()
         await bram.catch_up()
         await bram.outcome(await bram.send(group, "Berth 4"))
-        self.assertEqual((await bram.group(group)).passed_by, 0)
+        self.assertEqual([it.passed_by for it in await bram.groups()], [0])
         earlier, later = (relays.run("invite", "cleo", "--another-device") for _ in range(2))
         for name, invitation in [("tablet", later), ("laptop", earlier)]:
             await (await Client.enrol(relays.home(name), secret, invitation)).stop()
         await bram.outcome(await bram.send(group, "Berth 5"))
-        self.assertEqual((await bram.group(group)).passed_by, 1)
+        self.assertEqual([it.passed_by for it in await bram.groups()], [1])
 
     @scene
     async def test_kotlin(self, relays):
