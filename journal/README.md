@@ -442,6 +442,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [YW1: An edit that adds a mention wakes no closed app](bugs/yw1-an-edit-that-adds-a-mention-wakes-no-closed-app.md)
 - [TF2: A maker's own data keeps a location](bugs/tf2-a-makers-own-data-keeps-a-location.md)
 - [UO6: A restart passed over somebody's second phone for good](bugs/uo6-a-restart-passes-over-a-second-phone.md)
+- [YP4: A new phone was not seated once its invitation was 30 days stale](bugs/yp4-a-new-phone-is-not-seated-after-its-invitation-is-stale.md)
 
 ### Fixed
 
@@ -1519,7 +1520,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XL1: A large addition does not end while others change keys](bugs/xl1-a-large-addition-does-not-end-while-others-change.md)
 - [XL9: A long addition starts again with every command](bugs/xl9-a-long-addition-starts-again-with-every-command.md)
 - [KA34: An unopened request named its carrier, so `decline --from` could pick the wrong one](bugs/ka34-an-unopened-request-names-its-carrier-so-decline-from.md)
-- [YP4: A new phone was not seated once its invitation was 30 days stale](bugs/yp4-a-new-phone-is-not-seated-after-its-invitation-is-stale.md)
 - [KA4: A sender was not told when a confirmed message passed a new phone by](bugs/ka4-a-sender-is-not-told-when-a-confirmed-message.md)
 - [VP6: Some formats kept their location](bugs/vp6-some-formats-keep-their-location.md)
 - [VP7: A repeat across the upgrade called a saved photo unsent](bugs/vp7-a-repeat-across-the-upgrade-calls-a-photo-unsent.md)
@@ -1549,7 +1549,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [SR1: A renewal that was kept for a lag was its connection's last](bugs/sr1-a-kept-renewal-was-a-connections-last.md)
 - [SR4: A backup lacked the renewals that were kept for a lag](bugs/sr4-a-backup-lacked-kept-renewals.md)
 - [TL1: A queue to devices had their records held for longer than it delayed them](bugs/tl1-a-queue-to-devices-held-records-for-seconds.md)
-- [SL1: A slow admin's long lease held messages that waited for a seating](bugs/sl1-a-long-lease-held-messages-that-awaited-a-seating.md)
-- [SL3: A sender who may not add was often not warned that a phone was passed by](bugs/sl3-a-sender-who-may-not-add-was-not-warned.md)
+- [TG1: A slow admin's long lease held messages that waited for a seating](bugs/tg1-a-long-lease-held-messages-that-awaited-a-seating.md)
+- [TG2: A sender who may not add was often not warned that a phone was passed by](bugs/tg2-a-sender-who-may-not-add-was-not-warned.md)
 - [SP6: A linked device did not ask about a contact's group](bugs/sp6-a-linked-device-did-not-ask-about-a-contacts-group.md)
 - [SP7: A name that a group had only while the device was away was not noted](bugs/sp7-a-name-was-missed-between-two-renamings.md)

@@ -4,7 +4,7 @@ Bug: N78
 
 Found by: a run of the simulator with hostile members; by whom is not recorded.
 
-Open: Hostile members who act together can delay another's addition or key change by about 0.4 s each, or a rejoin by about 2 s each, though not a removal.
+Open: Hostile members who act together can delay another's addition or key change by about 0.4 s each, or a rejoin by about 2 s each, though not a removal. In a large group whose members have yet to change their keys, one who feigns a slow link can delay an addition or a key change by 30 s, and keep that time from a slow admin, whose change then waits for a lull.
 
 **How it showed.** In seed 97000796 of `HAWSER_HARSH=gang --hostile`, an admin's addition waited for over 10 s while hostile devices rejoined one after another.
 
@@ -35,3 +35,5 @@ their invited rejoins refused, which weakens it, so `rejoins_on_turns_that_were_
 [An independent review](../runs/changed-checks-and-new-proofs-were-reviewed.md) found that the proof does not cover additions.
 None is likely to. A leader can check an Addition, so it could refuse every commit that leaves an overdue one out, and invite twice as many holders each time that a turn lapses.
 That would not help where the colluders may not add, and has not been built.
+
+**A long path.** The 30 s are the cost of [UC1's fix](uc1-a-slow-admins-commit-never-won.md). No test shows that delay.

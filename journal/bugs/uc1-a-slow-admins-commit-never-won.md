@@ -8,7 +8,7 @@ Found by: the independent test of the core at `3a89e705`.
 
 **Cause.** Those need her own commit, whose path has 80 bytes for each unmerged leaf. The longest lease allowed 0.8 ms for each, and she needed 2.6. So every turn lapsed, and somebody else took the epoch.
 
-**Fix.** Once a person has wasted two turns, her lease has [5 ms more](../../crates/sequencer/src/scheduler/upload_time.rs) for each encryption beyond 256, up to 30 s. Removals still wait only for the usual lease, and [seatings and rejoins](sl1-a-long-lease-held-messages-that-awaited-a-seating.md) no longer than before. Leaving out the path would have helped only the addition, as a change of policy must have one.
+**Fix.** Once a person has wasted two turns, her lease has [5 ms more](../../crates/sequencer/src/scheduler/upload_time.rs) for each encryption beyond 256, up to 30 s. Removals still wait only for the usual lease, and [seatings and rejoins](tg1-a-long-lease-held-messages-that-awaited-a-seating.md) no longer than before. Leaving out the path would have helped only the addition, as a change of policy must have one.
 
 In one run of the first case, with a key change every 2.5 s, `add` then took 79 s and `policy` 28 s.
 

@@ -230,5 +230,5 @@ Each was built as a prototype, and run against the tests of removed victims and 
 
 Both also failed for a victim that came in a batch of 300, but that scene had no control.
 
-So each narrows this case, and neither ends it. Neither helps if no member who could read the messages returns.
+So each narrows this case, neither ends it, and both are left to finish. Neither helps if no member who could read the messages returns.
 They were not merged. Both change stored layouts and have no migration yet, and each gives an answer to fewer keys than today's, which nobody has attacked independently. A mistake there would weaken removal in every group.

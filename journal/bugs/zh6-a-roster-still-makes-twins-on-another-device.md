@@ -16,8 +16,8 @@ Open: A roster can make a twin of a group that was renamed, or that its clerk is
 
 **Rejected.** A group's id could hold a keyed hash of its first name. The only secret that linked devices share is their invitation's, so whoever made that could guess names from ids.
 
-**Proof for what is left.** Take a run in which the lost phone made "quay" and it became "quay 4", and one in which it made "quay 4", whose topic then changed. The file names "quay", which the second run must make and the first must not.
+**What is left** cannot be decided by that phone alone. Take a run in which the lost phone made "quay" and it became "quay 4", and one in which it made "quay 4", whose topic then changed. The file names "quay", which the second run must make and the first must not.
 A group keeps only a salted digest of its present name, and the relays may learn no name. So the new phone is given the same in both, and a group that she is out of gives it nothing. Under an earlier release, her own store kept no first name either.
-To refuse every new name on such a phone would end rosters there.
+Two ways remain, and neither was tried: such a phone could ask the group's other admins, whose devices note its names, or refuse every new name until `create` has made it.
 
 **Tests.** `a_roster_makes_no_twin_on_a_clerks_other_or_next_or_restored_device`. In `audit/bugs/restores/zh6_a_roster_still_makes_twins.py`, the cases that first showed it hold, and those of a replacement are expected to fail.

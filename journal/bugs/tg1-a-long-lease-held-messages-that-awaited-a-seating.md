@@ -1,6 +1,6 @@
 # A slow admin's long lease held messages that waited for a seating
 
-Bug: SL1
+Bug: TG1
 
 Found by: the independent test of the fix for [UC1](uc1-a-slow-admins-commit-never-won.md), which caused it.
 

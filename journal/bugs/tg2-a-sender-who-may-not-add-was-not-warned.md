@@ -1,6 +1,6 @@
 # A sender who may not add was often not warned that a phone was passed by
 
-Bug: SL3
+Bug: TG2
 
 Found by: the independent test of the fix for [YP4](yp4-a-new-phone-is-not-seated-after-its-invitation-is-stale.md).
 
