@@ -94,7 +94,7 @@ fn a_slow_members_own_commit_to_a_large_fresh_tree_is_made_while_keys_change() {
     assert!(matches!(outcome, Some(Outcome::Done { .. })), "{outcome:?}");
 }
 
-/// Bug SL1. Her commits never arrive, so she keeps each lease to its end.
+/// Bug TG1. Her commits never arrive, so she keeps each lease to its end.
 #[test]
 fn the_time_for_a_long_path_holds_up_no_message_that_waits_for_a_seating() {
     let (mut world, group, people) = with_crowd(2500);

@@ -451,9 +451,9 @@ fn a_new_phone_is_seated_however_long_every_member_stays_away() {
     assert_eq!(heard_on_return(&mut world, new, group), ["gate 4"], "the new phone is passed by");
 }
 
-/// Bug YP4. Every member holds the others to the date, so only one who may add anybody can seat it.
-#[test]
-fn a_stale_invitations_phone_waits_for_an_admin_where_only_they_add_and_other_senders_are_told() {
+/// What a new phone has heard once a member, and then the admin, have come back too late for its invitation.
+/// Every member holds the others to that date, so only one who may add anybody can seat it.
+fn heard_where_only_admins_add() -> Vec<String> {
     let mut world = World::new(1);
     let policy = Policy { add: Who::Admins.into(), admins: vec![account("p0")], ..Policy::open() };
     let group = world.form_group(3, policy);
@@ -469,7 +469,7 @@ fn a_stale_invitations_phone_waits_for_an_admin_where_only_they_add_and_other_se
     world.run(60_000);
     assert!(is_saved(&world, 2, group));
     assert_eq!(world.view(2, group).passed_by(), 1);
-    // Bug SL3. Whatever it has offered of its own accord is over before it writes.
+    // Bug TG2. Whatever it has offered of its own accord is over before it writes.
     world.crash(2);
     world.run(60_000);
     world.send(2, group, "too early still");
@@ -479,5 +479,18 @@ fn a_stale_invitations_phone_waits_for_an_admin_where_only_they_add_and_other_se
     world.send(0, group, "gate 4");
     world.go_online(0);
     world.run(60_000);
-    assert_eq!(heard_on_return(&mut world, new, group), ["gate 4"]);
+    heard_on_return(&mut world, new, group)
+}
+
+/// Bug YP4.
+#[test]
+fn a_stale_invitations_phone_waits_for_an_admin_where_only_they_add_and_other_senders_are_told() {
+    assert_eq!(heard_where_only_admins_add(), ["gate 4"]);
+}
+
+/// What is left of bug YP4.
+#[test]
+#[should_panic(expected = "the new phone is passed by")]
+fn a_stale_invitations_phone_gets_what_a_member_who_may_not_add_writes() {
+    assert_eq!(heard_where_only_admins_add().len(), 3, "the new phone is passed by");
 }
