@@ -444,6 +444,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [KA27: A storm among 24,000 is slow to drain](bugs/ka27-no-storm-among-24000-has-drained.md)
 - [SP4: A member with a storage limit does not answer for others' changes](bugs/sp4-a-member-with-a-storage-limit-does-not-answer.md)
 - [TH2: A revoked phone's proof can erase its owner's earlier messages](bugs/th2-a-revoked-phones-proof-erases-her-own-messages.md)
+- [YP4: A new phone was not seated once its invitation was 30 days stale](bugs/yp4-a-new-phone-is-not-seated-after-its-invitation-is-stale.md)
 
 ### Fixed
 
@@ -1521,7 +1522,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XL1: A large addition does not end while others change keys](bugs/xl1-a-large-addition-does-not-end-while-others-change.md)
 - [XL9: A long addition starts again with every command](bugs/xl9-a-long-addition-starts-again-with-every-command.md)
 - [KA34: An unopened request named its carrier, so `decline --from` could pick the wrong one](bugs/ka34-an-unopened-request-names-its-carrier-so-decline-from.md)
-- [YP4: A new phone was not seated once its invitation was 30 days stale](bugs/yp4-a-new-phone-is-not-seated-after-its-invitation-is-stale.md)
 - [KA4: A sender was not told when a confirmed message passed a new phone by](bugs/ka4-a-sender-is-not-told-when-a-confirmed-message.md)
 - [VP6: Some formats kept their location](bugs/vp6-some-formats-keep-their-location.md)
 - [VP7: A repeat across the upgrade called a saved photo unsent](bugs/vp7-a-repeat-across-the-upgrade-calls-a-photo-unsent.md)
@@ -1552,3 +1552,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [SR4: A backup lacked the renewals that were kept for a lag](bugs/sr4-a-backup-lacked-kept-renewals.md)
 - [TL1: A queue to devices had their records held for longer than it delayed them](bugs/tl1-a-queue-to-devices-held-records-for-seconds.md)
 - [SP2: An iPhone's location survived in Ogg and FLV](bugs/sp2-an-iphones-location-survived-a-conversion.md)
+- [TG1: A slow admin's long lease held messages that waited for a seating](bugs/tg1-a-long-lease-held-messages-that-awaited-a-seating.md)
+- [TG2: A sender who may not add was often not warned that a phone was passed by](bugs/tg2-a-sender-who-may-not-add-was-not-warned.md)
+- [SP6: A linked device did not ask about a contact's group](bugs/sp6-a-linked-device-did-not-ask-about-a-contacts-group.md)
+- [SP7: A name that a group had only while the device was away was not noted](bugs/sp7-a-name-was-missed-between-two-renamings.md)

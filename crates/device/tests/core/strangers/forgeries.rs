@@ -147,9 +147,14 @@ fn an_offer_that_an_edge_forges_is_not_kept_when_she_blocks_the_contact_that_it_
         Box::new(|it| matches!(it.kind, Some(request::Kind::Enter(_))).then(Vec::new));
     let seat = Seat { group, record: 1, epoch: 9, adder, account: friend, ..<_>::default() };
     world.tell(VICTIM, seat);
+    world.run(500);
+    assert!(world.view(VICTIM, group).request().is_none(), "the control");
     block(&mut world, VICTIM, "p0");
-    world.run(5000);
-    assert!(!world.phones[tablet].device.has_kept(group, 0));
+    world.run(500);
+    world.intercept = Box::new(|_| None);
+    world.crash(VICTIM);
+    world.run(10_000);
+    assert!([VICTIM, tablet].iter().all(|it| !world.phones[*it].device.has_kept(group, 0)));
 }
 
 /// Bug ZB3. The later offer would otherwise be what the group is judged by.
