@@ -249,3 +249,22 @@ fn and_gets_what_is_sent_before_the_first_has_connected() {
     eve.ok(&["send", "Dock", "from eve"]);
     assert!(has_read(&phone, "from ana"), "it passes her phone by");
 }
+
+/// Open bug RR4. Only the conversation's last records are lost, and Ben had not read those.
+#[test]
+#[should_panic(expected = "she never reads it")]
+fn what_is_written_after_a_rollback_reaches_somebody_who_had_read_further() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ben] = ["ana", "ben"].map(|it| Member::enrol(&fleet, it, 0));
+    ana.ok(&["send", "@ben", "kept"]);
+    ben.ok(&["accept", "@ana"]);
+    copy_folders(&mut fleet, &[0], "data", "image");
+    ana.ok(&["send", "@ben", "lost"]);
+    ana.ok(&["rotate", "@ben"]);
+    copy_folders(&mut fleet, &[0], "image", "data");
+    ben.ok(&["send", "@ana", "confirmed"]);
+    for member in [&ana, &ben, &ana, &ben] {
+        member.command(&["status", "--timeout=15s"]).output().unwrap();
+    }
+    assert!(has_read(&ana, "confirmed"), "she never reads it");
+}
