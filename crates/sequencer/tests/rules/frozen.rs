@@ -225,9 +225,14 @@ fn a_device_of_the_last_release_does_not_go_on_without_a_witness_who_has_ended()
 #[test]
 #[should_panic(expected = "the admin is refused")]
 fn a_members_false_roll_does_not_stop_a_restart() {
-    let mut dock = restored();
-    let lie = report(GROUP, 999, roll(&dock, 1, 0, &[]));
-    insist(&mut dock, 1, &lie).unwrap();
-    let own = LastKnown { roll: roll(&dock, 0, 0, &[]), ..ask(GROUP, 1) };
-    assert!(insist(&mut dock, 0, &own).is_ok(), "the admin is refused");
+    for is_lying in [false, true] {
+        let mut dock = restored();
+        let lie = report(GROUP, 999, roll(&dock, 1, 0, &[]));
+        is_lying.then(|| insist(&mut dock, 1, &lie).unwrap());
+        let mut own = roll(&dock, 0, 0, &[]).unwrap();
+        own.facts.push(Fact::Admin(dock.phones[0].identity.account()).code());
+        let answer = insist(&mut dock, 0, &LastKnown { roll: Some(own), ..ask(GROUP, 1) });
+        assert!(is_lying || answer.is_ok(), "the control fails: {answer:?}");
+        assert!(answer.is_ok(), "the admin is refused");
+    }
 }
