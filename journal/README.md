@@ -442,6 +442,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [YW1: An edit that adds a mention wakes no closed app](bugs/yw1-an-edit-that-adds-a-mention-wakes-no-closed-app.md)
 - [TF2: A maker's own data keeps a location](bugs/tf2-a-makers-own-data-keeps-a-location.md)
 - [UO6: A restart passed over somebody's second phone for good](bugs/uo6-a-restart-passes-over-a-second-phone.md)
+- [SR2: After two restarts, an old leave undid a later addition](bugs/sr2-an-old-leave-undid-a-later-addition.md)
 
 ### Fixed
 

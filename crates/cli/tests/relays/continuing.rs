@@ -268,3 +268,35 @@ fn what_is_written_after_a_rollback_reaches_somebody_who_had_read_further() {
     }
     assert!(has_read(&ana, "confirmed"), "she never reads it");
 }
+
+/// Cy leaves and stays away. Ana adds him again between two restarts. Returns whether he then reads on.
+fn is_back_after_two_restarts(has_ana_read_it: bool) -> bool {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ben, cy] = ["ana", "ben", "cy"].map(|it| Member::enrol(&fleet, it, 0));
+    ana.ok(&["create", "Dock", "ben", "cy"]);
+    [&ben, &cy].iter().for_each(|it| drop(it.ok(&["accept", &ana.id("Dock")])));
+    cy.ok(&["leave", "Dock"]);
+    if has_ana_read_it { &ana } else { &ben }.ok(&["send", "Dock", "he has gone"]);
+    for file in ["first", "second"] {
+        fleet.admin(&["backup", file]);
+        lose_and_restore(&mut fleet, file);
+        restart_anyway(&ana);
+        (file == "first").then(|| ana.ok(&["add", "Dock", "cy"]));
+    }
+    (0..2).for_each(|_| drop(cy.ok(&["status"])));
+    ana.ok(&["send", "Dock", "welcome back"]);
+    has_read(&cy, "welcome back")
+}
+
+/// Bug SR2.
+#[test]
+fn a_leave_that_the_first_restart_knew_of_undoes_no_later_addition() {
+    assert!(is_back_after_two_restarts(true));
+}
+
+/// Open bug SR2. Only the backup had it, so his device cannot tell that the first restart left him out.
+#[test]
+#[should_panic(expected = "he has left again")]
+fn nor_does_one_that_only_the_backup_knew_of() {
+    assert!(is_back_after_two_restarts(false), "he has left again");
+}

@@ -241,7 +241,9 @@ impl Device {
         let (old, epoch) = proved.or_else(by_word)?;
         let group = &self.groups[&old];
         // The restart's own additions are in the first commit. A later one is meant to undo a leave.
-        if entered == 1 && group.has_gone_since(epoch) {
+        // So was one in a group that the device has missed, if the restart before it knew of the leave.
+        let was_added_again = proved.is_none() && group.may_have_left_by(epoch);
+        if entered == 1 && group.has_gone_since(epoch) && !was_added_again {
             // Declining a request would take the user's other devices out too.
             if !group.is_hidden() {
                 let adder = founder.or_else(|| self.group(id)?.members().pop())?;

@@ -362,6 +362,14 @@ impl Group {
             matches!(self.consent, Consent::Withdrawn { confirmed: false, .. }) && !was_logged;
         !was_continued && (has_ended || has_declined || self.intents.has_leave())
     }
+
+    /// Whether the log may have had the device's leave, and so somebody who was at this epoch its removal.
+    pub(crate) fn may_have_left_by(&self, epoch: u64) -> bool {
+        let ended = self.roster().map(|it| it.epoch() + 1).or(self.seats.past().ended);
+        let may_be_logged = self.seats.restart.as_ref().is_some_and(|it| it.may_have_left)
+            || (self.intents.has_leave() && self.intents.may_be_sent());
+        may_be_logged && ended <= Some(epoch)
+    }
 }
 
 /// Notes in a Welcome's extensions that the group is a request, so that it stays one on a new
