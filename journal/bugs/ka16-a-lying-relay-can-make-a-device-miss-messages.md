@@ -19,5 +19,7 @@ The relays' time is stored only if the device's clock was over an hour fast. Ear
 **What is left.** A relay that understates the time at one visit, and overstates it at the next, leaves only the last record's time. That matters in a group that has been silent for 15 days.
 To the device it is a clock that was fast and has been corrected, as in JE2. Nodes attest only that a time has passed, so a relay that withholds their word cannot be told from a time that has yet to come.
 
+**Attempt.** [Asking by the device's own clock](../tried/ask-by-the-devices-own-clock.patch) raised the missing alarm. But a device whose clock had been 20 days fast then accused honest relays, which is JE2, and takes no attacker. It was not kept.
+
 **Tests.** `a_minority_that_excuses_a_gap_by_a_later_time_is_accused_even_after_a_restart` has its first name and assertion back, beside the one that replaced that.
 `a_minority_that_drops_the_first_message_after_a_long_silence_is_accused` is new. JE2's and JA5's tests are unchanged. `so_is_one_that_has_understated_the_time_at_the_visit_before` is expected to fail.
