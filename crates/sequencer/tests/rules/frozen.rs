@@ -236,3 +236,20 @@ fn a_members_false_roll_does_not_stop_a_restart() {
         assert!(answer.is_ok(), "the admin is refused");
     }
 }
+
+/// No list has taken it, so no relay has countersigned it.
+#[test]
+fn a_revocation_that_is_given_back_with_no_sound_countersignature_bars_nobody() {
+    use hawser_protocol::wire::{Countersignature, Request, Revocation, request};
+    let mut dock = restored();
+    let (device, signer) = (dock.id(3), dock.phones[2].identity.clone());
+    for countersignature in [None, Some(Countersignature::default())] {
+        let (amendment, revoker) = (Some(signer.revoke(device)), signer.encoded().clone());
+        let evidence = Revocation { device, amendment, revoker, countersignature };
+        let request = Request { kind: Some(request::Kind::GiveBack(evidence.into())) };
+        let answer = dock.send(0, request).pop();
+        assert!(matches!(&answer, Some(Kind::Refusal(it)) if it.reason() == Reason::BadCredential));
+    }
+    let hello = dock.hello(3);
+    assert!(dock.send(3, hello).iter().any(|it| matches!(it, Kind::Ready(_))));
+}

@@ -39,6 +39,8 @@ enum List {
 /// its giving that back.
 fn roll_back_after_a_revocation(list: List, thief_revokes: bool) {
     let mut quay = open(3);
+    // Otherwise the relays would bar the thief's phone, and the device's own defence would go untried.
+    quay.handsets[0].withholds_evidence = true;
     let [ana, stolen] = ["ana"; 2].map(|it| {
         let at = quay.enrol(it);
         quay.settle();
