@@ -443,6 +443,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [TF2: A maker's own data keeps a location](bugs/tf2-a-makers-own-data-keeps-a-location.md)
 - [UO6: A restart passed over somebody's second phone for good](bugs/uo6-a-restart-passes-over-a-second-phone.md)
 - [SR2: After two restarts, an old leave undid a later addition](bugs/sr2-an-old-leave-undid-a-later-addition.md)
+- [XK3: A device in use can expire while the cluster's time lags](bugs/xk3-a-device-in-use-can-expire-while-the-clusters.md)
+- [TR1: What a revoked phone had linked since a restore stayed valid](bugs/tr1-a-revoked-phones-links-outlasted-a-restore.md)
 
 ### Fixed
 
@@ -1528,10 +1530,8 @@ Each says whether a fix has been tried since `414cbc76`.
 - [TF1: A device could spin for ever when the relays' disks filled](bugs/tf1-a-device-spun-when-disks-were-full.md)
 - [TK1: A device that enrols beside a sibling is not told of it](bugs/tk1-a-device-that-enrols-misses-a-siblings-entry.md)
 - [TK2: A direct conversation that was only found comes to be listed](bugs/tk2-a-conversation-that-was-only-found-is-listed.md)
-- [XK3: A device in use can expire while the cluster's time lags](bugs/xk3-a-device-in-use-can-expire-while-the-clusters.md)
 - [YR2: A revocation whose signer the backup lacks stays lost](bugs/yr2-a-revocation-whose-signer-is-lost-stays-lost.md)
 - [VR4: `disappear` and `--once` keys are lost when a handle is invited again](bugs/vr4-disappear-is-lost-for-a-handle-that-is-invited-again.md)
-- [TR1: What a revoked phone had linked since a restore stayed valid](bugs/tr1-a-revoked-phones-links-outlasted-a-restore.md)
 - [TR2: A device forgot recent revocations beyond 1,024](bugs/tr2-a-device-forgot-recent-revocations.md)
 - [TR3: An invitation had expired when it was made](bugs/tr3-an-invitation-had-expired-when-it-was-made.md)
 - [UO1: A member who was away through two restarts forgot who had gone](bugs/uo1-a-member-away-through-two-restarts-forgot-who-had-gone.md)

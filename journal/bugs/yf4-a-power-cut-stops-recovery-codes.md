@@ -22,8 +22,8 @@ An invitation is the same. So it takes state that is not put back with the disks
 1. In one run the power fails, and its owner's tablet then presents it. Her phone is offline.
 2. In the other a thief enrols with it after t, the operator revokes him, and every disk is put back to t. He presents it, with the same key. Her phone has been offline since t.
 
-Again the relays get the same bytes, and here her phone has the same state too, so it cannot vouch for the link. Nor could the link wait for the operator, as a code does. After a restore she may keep the invitations and cancel those that she doubts, but no list has an unused link for her to cancel. So it is void, and her phone makes another with one command and no operator.
+Again the relays get the same bytes, and here her phone has the same state too, so it cannot vouch for the link. So no link can work at once. That it must be void, and cannot wait for the operator as a code does, is not proved, and no change was tried. It is a choice: after a restore she may keep the invitations and cancel those that she doubts, but no list has an unused link for her to cancel. Its owner's phone makes another with one command.
 
 **What the proof assumes.** That a cancelled code must stay dead when all the disks go back. That is more than a minority, but the guides promise it, and the wait ends with one command.
 
-**Test.** `audit/bugs/restores/yf4_a_power_cut_stops_recovery_codes.py` plays both runs, for a code and for a link. The first of each is expected to fail.
+**Test.** `audit/bugs/restores/yf4_a_power_cut_stops_recovery_codes.py` plays both runs for a code. For a link it plays the first, and a second in which the link is cancelled instead of used. The first of each is expected to fail.

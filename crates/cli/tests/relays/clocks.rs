@@ -268,3 +268,21 @@ fn a_device_that_stays_connected_while_the_time_lags_goes_on_renewing() {
         (ms("valid_until_ms") > ms("enrolled_ms") + 55_000).then_some(())
     });
 }
+
+/// Open bug XK3. A list takes no renewal that is dated after its term, so it gains one term at most.
+#[test]
+#[should_panic(expected = "he has expired")]
+fn a_device_that_is_used_after_a_lag_of_two_terms_does_not_expire() {
+    let fleet = fleet().with_wrong_clock().launched();
+    let [bram, operator] = ["bram", "operator"].map(|it| Member::at(&fleet, it));
+    bram.ok(&["enrol", &fleet.invite(&["bram", "--valid-for=5days"]).to_code()]);
+    await_clocks(&fleet, 12);
+    bram.ok(&["status"]);
+    operator.ok(&["admin", "confirm-time"]);
+    let has_expired = eventually("a verdict", || {
+        let device = operator.ok(&["admin", "person", "bram"])[0]["devices"][0].take();
+        let has_expired = device["expired"] == true;
+        (has_expired || days_ahead(device["valid_until_ms"].as_u64()?) > 12).then_some(has_expired)
+    });
+    assert!(!has_expired, "he has expired");
+}

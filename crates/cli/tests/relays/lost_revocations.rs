@@ -107,6 +107,26 @@ fn what_a_revoked_phone_has_linked_since_the_restore_ends_with_it() {
     tablet.ok(&["status"]);
 }
 
+/// Open bug TR1. The list then has those very bytes, so nothing shows that they were lost.
+#[test]
+#[should_panic(expected = "the linked phone connects")]
+fn also_if_the_operator_repeats_her_order_first() {
+    let mut fleet = Fleet::start(1, "");
+    let ana = Member::enrol(&fleet, "ana", 0);
+    let (stolen, id) = enrol(&fleet, "stolen", &fleet.invite(&["ben"]).to_code());
+    ana.ok(&["create", "Dock", "ben"]);
+    fleet.admin(&["backup", "people"]);
+    fleet.admin(&["revoke", &id]);
+    ana.ok(&["send", "Dock", "before"]);
+    lose_and_restore(&mut fleet, "people");
+    let code = stolen.ok(&["devices", "link", "--no-wait"]);
+    let (second, _) = enrol(&fleet, "second", text(&code[0]["code"]));
+    fleet.admin(&["revoke", &id]);
+    ana.ok(&["status"]);
+    let is_in = second.command(&["status"]).output().unwrap().status.success();
+    assert!(!is_in, "the linked phone connects");
+}
+
 fn warnings(fleet: &Fleet) -> String {
     let output = fleet.hawser(&["admin", "status"]);
     String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
