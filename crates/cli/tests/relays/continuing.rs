@@ -249,3 +249,54 @@ fn and_gets_what_is_sent_before_the_first_has_connected() {
     eve.ok(&["send", "Dock", "from eve"]);
     assert!(has_read(&phone, "from ana"), "it passes her phone by");
 }
+
+/// Open bug RR4. Only the conversation's last records are lost, and Ben had not read those.
+#[test]
+#[should_panic(expected = "she never reads it")]
+fn what_is_written_after_a_rollback_reaches_somebody_who_had_read_further() {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ben] = ["ana", "ben"].map(|it| Member::enrol(&fleet, it, 0));
+    ana.ok(&["send", "@ben", "kept"]);
+    ben.ok(&["accept", "@ana"]);
+    copy_folders(&mut fleet, &[0], "data", "image");
+    ana.ok(&["send", "@ben", "lost"]);
+    ana.ok(&["rotate", "@ben"]);
+    copy_folders(&mut fleet, &[0], "image", "data");
+    ben.ok(&["send", "@ana", "confirmed"]);
+    for member in [&ana, &ben, &ana, &ben] {
+        member.command(&["status", "--timeout=15s"]).output().unwrap();
+    }
+    assert!(has_read(&ana, "confirmed"), "she never reads it");
+}
+
+/// Cy leaves and stays away. Ana adds him again between two restarts. Returns whether he then reads on.
+fn is_back_after_two_restarts(has_ana_read_it: bool) -> bool {
+    let mut fleet = Fleet::start(1, "");
+    let [ana, ben, cy] = ["ana", "ben", "cy"].map(|it| Member::enrol(&fleet, it, 0));
+    ana.ok(&["create", "Dock", "ben", "cy"]);
+    [&ben, &cy].iter().for_each(|it| drop(it.ok(&["accept", &ana.id("Dock")])));
+    cy.ok(&["leave", "Dock"]);
+    if has_ana_read_it { &ana } else { &ben }.ok(&["send", "Dock", "he has gone"]);
+    for file in ["first", "second"] {
+        fleet.admin(&["backup", file]);
+        lose_and_restore(&mut fleet, file);
+        restart_anyway(&ana);
+        (file == "first").then(|| ana.ok(&["add", "Dock", "cy"]));
+    }
+    (0..2).for_each(|_| drop(cy.ok(&["status"])));
+    ana.ok(&["send", "Dock", "welcome back"]);
+    has_read(&cy, "welcome back")
+}
+
+/// Bug SR2.
+#[test]
+fn a_leave_that_the_first_restart_knew_of_undoes_no_later_addition() {
+    assert!(is_back_after_two_restarts(true));
+}
+
+/// Open bug SR2. Only the backup had it, so his device cannot tell that the first restart left him out.
+#[test]
+#[should_panic(expected = "he has left again")]
+fn nor_does_one_that_only_the_backup_knew_of() {
+    assert!(is_back_after_two_restarts(false), "he has left again");
+}

@@ -225,9 +225,31 @@ fn a_device_of_the_last_release_does_not_go_on_without_a_witness_who_has_ended()
 #[test]
 #[should_panic(expected = "the admin is refused")]
 fn a_members_false_roll_does_not_stop_a_restart() {
+    for is_lying in [false, true] {
+        let mut dock = restored();
+        let lie = report(GROUP, 999, roll(&dock, 1, 0, &[]));
+        is_lying.then(|| insist(&mut dock, 1, &lie).unwrap());
+        let mut own = roll(&dock, 0, 0, &[]).unwrap();
+        own.facts.push(Fact::Admin(dock.phones[0].identity.account()).code());
+        let answer = insist(&mut dock, 0, &LastKnown { roll: Some(own), ..ask(GROUP, 1) });
+        assert!(is_lying || answer.is_ok(), "the control fails: {answer:?}");
+        assert!(answer.is_ok(), "the admin is refused");
+    }
+}
+
+/// No list has taken it, so no relay has countersigned it.
+#[test]
+fn a_revocation_that_is_given_back_with_no_sound_countersignature_bars_nobody() {
+    use hawser_protocol::wire::{Countersignature, Request, Revocation, request};
     let mut dock = restored();
-    let lie = report(GROUP, 999, roll(&dock, 1, 0, &[]));
-    insist(&mut dock, 1, &lie).unwrap();
-    let own = LastKnown { roll: roll(&dock, 0, 0, &[]), ..ask(GROUP, 1) };
-    assert!(insist(&mut dock, 0, &own).is_ok(), "the admin is refused");
+    let (device, signer) = (dock.id(3), dock.phones[2].identity.clone());
+    for countersignature in [None, Some(Countersignature::default())] {
+        let (amendment, revoker) = (Some(signer.revoke(device)), signer.encoded().clone());
+        let evidence = Revocation { device, amendment, revoker, countersignature };
+        let request = Request { kind: Some(request::Kind::GiveBack(evidence.into())) };
+        let answer = dock.send(0, request).pop();
+        assert!(matches!(&answer, Some(Kind::Refusal(it)) if it.reason() == Reason::BadCredential));
+    }
+    let hello = dock.hello(3);
+    assert!(dock.send(3, hello).iter().any(|it| matches!(it, Kind::Ready(_))));
 }
