@@ -39,4 +39,14 @@ The age of its oldest read was left out. An edge cannot tell its own full link f
 **A second part.** An edge's gateway that has at most 256 reads refers the devices whose page has not come in 3 s. A crowd is left alone. In one run at 6 Mbit/s, on a busy machine, the p99 was 13.6 s and the longest wait 22 s.
 The edge now empties within 15 s. But it then looks quick, and was refilled twice, to 244 and to 127 devices. A relay would have to remember how many devices an edge's link carried.
 
+**Tried.** [A node that had been very slow with many devices](../tried/refill-an-overloaded-node-slowly.patch) took a minute to be filled again, so that a full link would show before it had too many. It gained nothing in one run of each, on a busy machine.
+
+| | p99 | Longest | Refilled to |
+|---|---|---|---|
+| Without | 8.7 s | 15.6 s | 106 and 86 |
+| With | 8.9 s | 18.8 s | 59 and 96 |
+
+This link is full with under 60 devices, and a delay of 400 ms is too little to count as very slow. The change also broke two tests, in which a relay that has recovered must have its devices back in seconds. It was undone.
+Both runs were within the script's 10 s, which the earlier one was not.
+
 **Test.** `audit/bugs/edges/xe6_an_edge_with_a_full_link_keeps_its_devices.py`, expected to fail.

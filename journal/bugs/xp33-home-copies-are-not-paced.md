@@ -24,6 +24,9 @@ The first pace had a floor of 256 kB/s, took the delay under twice that for nois
 
 **What is left.** There is no limit until a queue has stood, and by then the devices' sockets hold seconds of the link.
 
+**Tried.** [The pace always had a limit](../tried/history-to-devices-starts-slowly.patch), which began at 512 kB/s and grew by a fifth in each review that found the link idle. In one run of each from memory, on a busy machine, the worst wait for a quorum was 1.5 s with it and 1.0 s without.
+The last backlog took 39 s against 34. It would also slow every large backlog's start on a wide link, so it was undone.
+
 **XP1's crowd,** with its groups ordered abroad, cleared in 53, 58 and 55 s with every send acknowledged. Relays sent each other 0.45 to 0.49 bytes for each byte of history, and the worst wait for a quorum was 0.7 to 1.4 s.
 The scripts of XP1 to XP3 now order the groups abroad, and check that history crosses.
 
