@@ -2,6 +2,7 @@
 //!
 //! A machine that queues each sender apart can delay all that devices send by seconds, and no heartbeat.
 //! One phone's link says nothing of the node's, so the figure is a median over many connections, drawn evenly.
+//! Those over QUIC are not timed, and count as having no delay: the few over TCP may all be on one ship.
 //! A write counts only once it is acknowledged, as a phone that has lost its signal shows no queue.
 
 use std::collections::VecDeque;
@@ -79,11 +80,11 @@ impl<Id: Copy + PartialEq> DeviceDelay<Id> {
         }
     }
 
-    /// Returns the delay. Call it several times a second, with the number of connections over TCP.
+    /// Returns the delay. Call it several times a second, with the number of connections over TCP, and in all.
     pub fn review(
         &mut self,
         now: Instant,
-        connections: usize,
+        [connections, all]: [usize; 2],
         progress: impl Fn(Id) -> Option<TcpProgress>,
     ) -> Duration {
         self.reviews = self.reviews.wrapping_add(1);
@@ -100,9 +101,10 @@ impl<Id: Copy + PartialEq> DeviceDelay<Id> {
         });
         self.samples.retain(|(at, _)| now < *at + SAMPLES.0);
         let mut lates = Vec::from_iter(self.samples.iter().map(|(_, late)| *late));
-        match lates.len() {
-            count if count < SAMPLES.1 => Duration::ZERO,
-            count => *lates.select_nth_unstable(count / 2).1,
+        let half_of_all = (lates.len() * all.max(1)).div_ceil(2 * connections.max(1));
+        match lates.len().checked_sub(half_of_all) {
+            Some(median) if lates.len() >= SAMPLES.1 => *lates.select_nth_unstable(median).1,
+            _ => Duration::ZERO,
         }
     }
 }
@@ -116,6 +118,15 @@ mod tests {
     /// The delay in milliseconds after 15 s, in which each connection is written a byte at each review.
     /// Each has a usual `state`, and acknowledges so much later than its least round trip.
     fn delay_ms(connections: usize, state: TcpProgress, queue_ms: impl Fn(usize) -> u64) -> u128 {
+        delay_among_ms([connections; 2], state, queue_ms)
+    }
+
+    /// The same if only the first number of connections are over TCP.
+    fn delay_among_ms(
+        [connections, all]: [usize; 2],
+        state: TcpProgress,
+        queue_ms: impl Fn(usize) -> u64,
+    ) -> u128 {
         let (mut delay, start, mut found) =
             (DeviceDelay::default(), Instant::now(), Duration::ZERO);
         for review in 0..120u64 {
@@ -129,7 +140,7 @@ mod tests {
                     ..state
                 }
             };
-            found = delay.review(now, connections, |slot| Some(progress(slot)));
+            found = delay.review(now, [connections, all], |slot| Some(progress(slot)));
             let drawn = Vec::from_iter((0..connections).filter(|slot| delay.is_drawn(*slot)));
             drawn.into_iter().for_each(|slot| delay.wrote(now, slot, progress(slot)));
         }
@@ -155,6 +166,14 @@ mod tests {
             ("asleep", delay_ms(3000, TcpProgress { silence: 2 * AWAKE, ..usual }, |_| 1500)),
         ];
         assert_eq!(cases, cases.map(|(case, _)| (case, 0)));
+    }
+
+    /// Bug SL2.
+    #[test]
+    fn a_queue_counts_only_if_half_of_the_devices_on_both_transports_meet_it() {
+        let delays_ms = [[320, 2720], [1400, 3000], [1600, 3000]]
+            .map(|connections| delay_among_ms(connections, TcpProgress::default(), |_| 3000));
+        assert_eq!(delays_ms.map(|it| it > 0), [false, false, true]);
     }
 
     #[test]

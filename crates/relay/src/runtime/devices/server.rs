@@ -230,8 +230,8 @@ impl Server {
     }
 
     fn review_device_delay(&mut self) -> Duration {
-        let sockets = self.gateway.occupancy()[Resource::Sockets as usize].proven;
-        self.device_delay.review(Instant::now(), sockets, |id| tcp_progress(&self.slots, id))
+        let devices = self.gateway.occupancy().map(|it| it.proven);
+        self.device_delay.review(Instant::now(), devices, |id| tcp_progress(&self.slots, id))
     }
 
     /// Waits for work. If that has been coming quickly it first rests, to be woken less often.
