@@ -1549,3 +1549,4 @@ Each says whether a fix has been tried since `414cbc76`.
 - [SR1: A renewal that was kept for a lag was its connection's last](bugs/sr1-a-kept-renewal-was-a-connections-last.md)
 - [SR4: A backup lacked the renewals that were kept for a lag](bugs/sr4-a-backup-lacked-kept-renewals.md)
 - [TL1: A queue to devices had their records held for longer than it delayed them](bugs/tl1-a-queue-to-devices-held-records-for-seconds.md)
+- [TK3: After a rollback, a device that had only saved lost commits stopped](bugs/tk3-a-saved-commit-of-a-lost-branch-is-never-refused.md)

@@ -33,13 +33,8 @@ impl RangeRead {
         device: DeviceId,
         request: ReadRange,
     ) -> Result<Self, Denial> {
-        let ReadRange { group, cursor, stamp, .. } = request;
-        let verdict = sequencer.judge_cursor(&Follow {
-            group,
-            next: cursor,
-            last: stamp,
-            ..Follow::default()
-        });
+        let ReadRange { group, cursor, .. } = request;
+        let verdict = sequencer.judge_cursor(&Self::cursor_of(request));
         if matches!(verdict, StampVerdict::Lost | StampVerdict::ProvesRollback) {
             return Err(Reason::RolledBack.because("the log has lost records that were read"));
         }
@@ -50,6 +45,11 @@ impl RangeRead {
         let stranger = || Reason::NotAMember.because("this device was not a member at that record");
         let epoch = sequencer.epoch(group).unwrap_or(0);
         Ok(Self { epoch, ..Self::within(membership.ok_or_else(stranger)?, request)? })
+    }
+
+    /// Where a request says that its device stands.
+    pub fn cursor_of(ReadRange { group, cursor, stamp, .. }: ReadRange) -> Follow {
+        Follow { group, next: cursor, last: stamp, ..Follow::default() }
     }
 
     pub(crate) fn within(membership: Span, request: ReadRange) -> Result<Self, Denial> {

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 use std::time::SystemTime;
 
-use hawser_protocol::wire::{Follow, Reason, Stamp, notice::Kind};
+use hawser_protocol::wire::{Follow, ReadRange, Reason, Stamp, notice::Kind};
 
 use crate::fleet::{ATTENDED, Fleet, eventually};
 use crate::line::Line;
@@ -154,6 +154,33 @@ fn restoring_a_majority_of_relays_alarms_nobody() {
     [&ada, &bram].iter().for_each(|member| member.expect("Quay", &["ada: one", "ada: two"]));
     assert_operator_is_not_told(&fleet);
     assert_eq!(NODES.map(|node| fleet.metric(node, "lost_cursors_total")), [0; 3]);
+}
+
+/// Bug TK3. A device that is far behind has saved a lost commit, and has not yet read so far.
+#[test]
+fn a_range_from_a_record_of_a_lost_branch_is_refused_for_good() {
+    let mut fleet = Fleet::start(3, ATTENDED);
+    let [mut ana] = Phone::crew(&fleet, [0]);
+    copy_folders(&mut fleet, &NODES, "data", "backup");
+    ana.reconnect(&fleet, 0);
+    let next = ana.cursor.unwrap();
+    ana.say(&["lost"]);
+    let stamp = ana.ask(Follow { group: GROUP, next, ..Follow::default() }, |it| match it {
+        Kind::Record(record) => Some(Stamp { time_ms: record.time_ms, tag: record.time_tag }),
+        _ => None,
+    });
+    copy_folders(&mut fleet, &NODES, "backup", "data");
+
+    let mut line = Line::dial(&fleet, 1).unwrap();
+    line.greet(&ana.identity, Vec::new()).unwrap();
+    let range = ReadRange { group: GROUP, cursor: next + 1, stamp, ..ReadRange::default() };
+    let reason = eventually("a final refusal", || {
+        line.send(vec![range.into()]);
+        let Some(Kind::Refusal(refusal)) = line.wait() else { return None };
+        Some(refusal.reason()).filter(|it| it.is_final())
+    });
+    assert_eq!(reason, Reason::RolledBack);
+    assert_operator_is_told(&fleet);
 }
 
 #[test]

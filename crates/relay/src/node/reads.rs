@@ -11,7 +11,7 @@ use bytes::Bytes;
 use hawser_archive::{Page, PreparedRead, Read, ReadHint, Reader, ShardId, Ticket, Unavailable};
 use hawser_protocol::GroupId;
 use hawser_protocol::wire::{ReadRange, Request};
-use hawser_sequencer::{Origin, RangeRead, Stream};
+use hawser_sequencer::{Origin, RangeRead, StampVerdict, Stream};
 
 use super::range_limit::RangeLimit;
 use super::{Node, archive_id};
@@ -104,7 +104,11 @@ impl Node {
 
     /// Devices read commits and their newest messages this way, so it goes ahead of backlogs.
     pub(super) fn read_range(&mut self, origin: Origin, request: ReadRange) {
-        let about = Request::from(request).about();
+        let (about, cursor) = (Request::from(request).about(), RangeRead::cursor_of(request));
+        // Only the leader can settle that, and no Follow bears the stamp of a commit that is only saved.
+        if self.sequencer.judge_cursor(&cursor) == StampVerdict::Undecided {
+            self.route(origin, cursor.into());
+        }
         let checked = RangeRead::check(&self.sequencer, origin.device, request)
             .and_then(|read| Ok((read, self.sequencer.owner(origin.device)?)));
         let (read, person) = match checked {
