@@ -371,6 +371,7 @@ Measurements, soaks and independent checks.
 - [Three leads were not real](runs/three-leads-were-not-real.md)
 - [The fixes to restarts, people's messages and edges were checked](runs/the-fixes-to-restarts-people-and-edges-were-checked.md)
 - [A long history was linked, backed up and restored](runs/a-long-history-was-linked-and-restored.md)
+- [The long checks](runs/the-long-checks.md)
 
 ## Bugs
 
@@ -1253,7 +1254,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [Storms among 24,000](runs/storms-among-24000.md)
 - [Where the time goes](runs/where-the-time-goes.md)
 - [Edges and rolling upgrades, and what is left](runs/edges-upgrades-and-what-is-left.md)
-- [The long checks](runs/the-long-checks.md)
+- [The long checks before 0.2.0](runs/the-long-checks-before-0-2-0.md)
 - [What was left undone, and the leads that were not followed](runs/what-was-left-undone.md)
 - [Trying to break earlier history](runs/trying-to-break-earlier-history.md)
 - [Trying to break backups](runs/trying-to-break-backups.md)
@@ -1550,3 +1551,4 @@ Each says whether a fix has been tried since `414cbc76`.
 - [SR4: A backup lacked the renewals that were kept for a lag](bugs/sr4-a-backup-lacked-kept-renewals.md)
 - [TL1: A queue to devices had their records held for longer than it delayed them](bugs/tl1-a-queue-to-devices-held-records-for-seconds.md)
 - [TK3: After a rollback, a device that had only saved lost commits stopped](bugs/tk3-a-saved-commit-of-a-lost-branch-is-never-refused.md)
+- [UW6: The record's checker crashed on earlier reactions](bugs/uw6-the-records-checker-crashed-on-earlier-reactions.md)

@@ -6,8 +6,8 @@ Found by: the author of [the queue at each leader](../decisions/one-limiter-for-
 
 Open: In the first seconds of a surge far beyond what the relays can carry, they log less than they could, and half as much or less if it is processor time that they lack; nothing is lost.
 
-**In the simulator** the goal of 85% now holds after the first two seconds. Three times the capacity for a minute gives a mean of 99% and a least of 88% on `links`, and 103% and 97% on `thread`.
-In twelve seeds of `links 3 --seconds 5` the least was 88%, and so it was in three of `links 10`. That came with packed entries and with leaders that forward less. The trial's capacity had gone stale meanwhile, so that goodput read 130%. These figures use the corrected one.
+**In the simulator** the goal of 85% holds after the first two seconds only by the trial's capacity, which is three quarters of what the links could now carry. So the tests that pass ask for 64% of that, and every figure for `links` here is by that capacity. Three times the capacity for a minute gives a mean of 99% and a least of 88% on `links`, and 103% and 97% on `thread`.
+In twelve seeds of `links 3 --seconds 5` the least was 88%, and so it was in three of `links 10`. That came with packed entries and with leaders that forward less.
 
 **On real relays that share one core** it does not hold. Nine were offered 270,000 messages in 6 s. The runs of a row were side by side on a shared machine, and one build's runs differ by a quarter.
 Each cell is thousands logged a second in the first 6 s, and the time until nine tenths were logged.

@@ -12,7 +12,7 @@ The same plan has a sender that writes from 146.5 s, as a cut begins, leaves 8.6
 **The join.** A wait was judged only if its asker was online for all of it, and had its seat when it asked. So one moment offline excused any length. Three smaller runs of that outage, with 944 joins, had none over 8 s.
 So we do not know whether the 74 s were a real wait, or the same miscount as above.
 
-**Fix.** For a while, a read counted only if the device stayed for 2 s more. That also excused real waits, so [it was undone](../runs/the-long-checks.md), and such a figure can again be too high. A wait is judged by the sum of its parts in which the device was online and had a seat, but for visits of under 5 s.
+**Fix.** For a while, a read counted only if the device stayed for 2 s more. That also excused real waits, so [it was undone](../runs/the-long-checks-before-0-2-0.md), and such a figure can again be too high. A wait is judged by the sum of its parts in which the device was online and had a seat, but for visits of under 5 s.
 
 **A wrong guess.** We first suspected the head start of 24 s that an idle device gives a dial which a relay has begun to answer. A run with 3,000 mostly idle devices had no wait over 15 s.
 

@@ -1,81 +1,59 @@
 # The long checks
 
-They had not run since edges, collectors and the new cold start. All ran on a shared 32-core machine at a load of 100 to 430, on the optimised programs of `a7310dc6` unless a row says otherwise.
-**None found a loss or a fork, and one found a leak.** Most failures were of scripts that the product had outgrown.
+CI runs none of these. They ran on a shared 32-core machine at loads of 25 to 320, at a low priority, and so were often starved.
+**They found three bugs, which are fixed:** [TK1](../bugs/tk1-a-device-that-enrols-misses-a-siblings-entry.md), [TK2](../bugs/tk2-a-conversation-that-was-only-found-is-listed.md) and [TK3](../bugs/tk3-a-saved-commit-of-a-lost-branch-is-never-refused.md), a regression.
+**`make month` and `make promises` have still not passed, and most of what follows is of `3a89e705`, before the last fixes.**
 
 ## What ran
 
-| Check | Result |
-|---|---|
-| `audit/run.py`, seed 145939870 | 19 of 20 held. `revocation` and the stricter `readiness` held once mended. |
-| `all.sh`, but for the two below | 654 statements held, and R21 and PD3 showed. Every other failure is in the next two sections. `weather.py` and `melee.py` first lacked `nft`, and then held. |
-| `attacks.sh` | All eight held. |
-| `insiders.sh` | Nine of eleven held, at `944f7701` in a dev build. The other two are below. |
-| `audit/bugs/run.py` | B7, F11, V4 and VB5 still show. Of 44 scripts of fixed bugs, 42 held, and HE2's once mended. We stopped C1's after 600 s, with two of its four cases held. |
-| The simulator, in a dev build | 876 fresh seeds, and then 2,040 with the stricter excuses: 600 plain, 300 with edges, 200 each of `--people`, `--direct`, `--hostile`, `--upgrade` and `--small-disks`, 100 of people on edges, and 40 crowds. None failed. |
-| The eleven patches of `crates/cluster/mutants` | Each applies, and is caught by one to nine of the collectors' nine tests. |
-| 18 fuzzers, for a minute each at `5ea15864` | Only `conversations` found anything. They ran 3,000 to 1.3 million inputs each. |
-| `cargo deny` 0.19 | Licences and sources pass. The advisory database could not be reached. |
-
-**Not run:** the scripts that need an earlier release or the bindings, B14's among them; the soaks of overload, the log and the archive; and `scripts/mutants`, whose four patches apply.
-
-Every known issue names a test or script that is expected to fail, but for [N516](../bugs/n516-changes-waited-over-a-minute.md), which no longer shows and is closed.
-
-## Failures that were not mended
-
-| Check | First | Again with that seed, and little else of ours running |
+| Check | Code | Result |
 |---|---|---|
-| `slow-voter`, seed 83394270 | Sends stalled for 57.7 s, and changes waited for up to 67 s. The phones were 4.4 s late to read at p99. | It held, and the longest change took 12.5 s. |
-| `regions.py cut_links`, seed 323023350 | The log crossed 6.3 times, against a limit of 6. The whole case sent 3,674 messages. | 3.0 times, with 12,570 messages. The figure counts heartbeats too, which probably explains it. |
-| `steady-month`, seed 739336381 | [N631](../bugs/n631-memory-grew-after-day-30.md): memory rose by two steps of 2 MiB on days 32 and 33. `verdict.py` does not excuse that. | Not repeated. |
+| `make audit`, seed 206145298 | `3a89e705` | All 20 runs held. |
+| The simulator: 300 seeds of `--people --direct`, 200 each of `--people` and plain, 100 each of `--hostile` and `--edges`, 60 of `--small-disks` and 20 crowds | `3a89e705` | Four failed: TK1, and the three faults of the simulator below. |
+| `--people --direct` again | With those mended | Two of 3,073 failed, both by TK2. |
+| The same | With TK2's fix | SOAK |
+| `make promises` | `3a89e705` | PROMISES |
+| `make month`, with its disks in memory | `3a89e705` | **It failed.** The load rose from 30 to 300, and the phones were 5.6 s late at p99. The median delivery went from 0.12 s to minutes, and the backlog never cleared. Two devices were told of expiry, which was not traced. Memory stayed between 397 and 407 MB from day 12 to 34, but that says little, as few backlogs were read. |
+| The fuzzers | FUZZ |
 
-**D100's test still failed in 4 runs of 10,** as it waited for the first alarm. That was a leak, [RV1](../bugs/rv1-a-revocation-is-known-before-its-list.md).
+**Not run:** NOTRUN
 
-**A lead.** In the history of `weather.py` that we read, a `send` was refused in the moment between a device's reading of its removal and of its next seat, with a moot leave queued. That may be what is left of [N188](../bugs/n188-a-moot-leave-refused-commands.md). Nothing was lost.
+## What broke in `make promises`
 
-## What was mended
+| Script | What broke | Cause |
+|---|---|---|
+| `cold_start.py` | Four statements | R21, which is open. |
+| `surge.sh` | A stall of 136 s, and changes of up to 87 s | PD3, within what `verdict.py` allows it. |
+| `backlogs.py` | A device stopped after a rollback | TK3. |
+| `alerts.py` | A relay did not serve `hawser_edge_ready` | The check: only edges have that. It now asks an edge for that one, and holds. |
+| `poison.sh` | Stalls of 37 and 30 s in two of its runs with faults, though every message was read | **Not traced.** The load was 230. |
+| `load.sh steady-month`, seed 354352480 | A stall of 22 s, changes of up to 131 s, and p99 rose from 1.0 to 7.7 s | **Not traced.** The load was 230, and the phones were 225 ms late at p99. Memory levelled off. |
 
-| Check | What broke | Cause | Now |
+`slow-voter` and `regions.py`, which failed [the last time](the-long-checks-before-0-2-0.md), held.
+
+## Checks that were wrong, and were replaced
+
+An independent reader found the first fair, the third slightly looser but right, and the last too loose, so it was narrowed. The first three are in `world/phones.rs`, `people/direct.rs` and `people/oracles.rs` of the simulator. Each seed takes the same course as before up to its fault.
+
+| Check | Seed | Fault | Now |
 |---|---|---|---|
-| `revocation`, seed 145939870 | P9: a revoked phone missed nine messages | It was cut off just after a commit. The nine were of the epoch before, but later in the log. | The checker places a message by the epoch in which others read it |
-| `weather.py` with run directories, seed 779689551, in 4 runs of 9 | P10: a hole in a sender's numbers | A queued message went on in the next seat, as [it should](../bugs/jb2-somebody-who-was-removed-and-added-again.md), and later ones were refused between the seats | A message that its sender was told is refused is excused by a removal since the last that it had seen saved |
-| `roll.py`, `clerks.py`, `alerts.py` | Invitations were held | Nobody answered the cold start. So in `clerks.py` none of 40 racing enrolments could succeed, and that statement held for nothing | The operator answers, and 37 enrolled |
-| `backlogs.py` | A request was named by its name | The guide now asks for its id | By its id |
-| `reversals.py` | A reaction of 33 bytes was taken | The limit is 64 | 65 and 64 |
-| `commands.py late_threads` | No thread started late | Commands run no destructors | It asks that a thread was held |
-| `restarts.py deposed` | The message had not reached the socket | It slept for 0.2 s | It waits for the bytes |
-| `insiders.sh`, D115 | The victim stored all 72 MB | Held messages are paged now, and the test's driver could not read pages | It must store and then show them all |
-| `insiders.sh`, D100, in about half of its runs | The thief's new phone had a seat, and once read a message | A member that had not heard of the revocation seated it unasked, and wrote to it. That is [A25](../bugs/a25-a-captured-relay-can-revive-a-revoked-phone.md). The device that had heard added only Ana's own phone, and removed the thief's | That device does the writing, and none of its commits may add the phone |
-| HE2's script | Fresh invitations were refused | The audit has relays follow every leap, so their time was 12 hours ahead | It runs on the default |
-| GE4's script | It held, though VB5 is open | It bore both ids, so its failure would have passed | It must hold |
+| The simulator's invitations | 238251609142055 | They counted five nodes, nine days after two had gone, so a new phone never had a quorum. `hawser invite` takes the list from the cluster. | They count no more than are left. |
+| Its oracle of direct conversations | 134849921731453 | It asked the device where a queue had moved, which a device forgets once it is offered a seat in the first group. | It then follows the device's events. |
+| Its oracle of seats | 134849921731480 | It took a start that awaits a seat for a seat, if its state was `ended`. | It asks whether a seat is awaited, whatever the state. |
+| `record/checker.py` (UW6) | 7701 | It crashed on earlier history's reactions, and took that history for messages that the device had decrypted. | Earlier history must be as others read it, or as its author last edited it, and of epochs in which its owner had a device. A device may show a deletion whose record only its owner's other devices have. That seed's record holds. |
 
-The three histories of `weather.py` that were kept pass the mended checker, and we read one against its device's timeline. The first was not kept, so a case that breaks now keeps its history.
-[`doctor.py`](../../audit/doctor.py) has a new forgery at the edge of each of the two excuses.
+## Checks that were restored
 
-## The checks that were looser than at `f1688e7b`
+| Check | Now | It fails if |
+|---|---|---|
+| N412's test, and that of a store of 0.1.0 | Both call `migrate` | That skips its indexing |
+| D100 (KE3) | It has its settled case again | A device ignores a list that it has seen with a revocation |
+| Claims | One wave has its own row, at 1 MiB logged and 13 held | Each is logged four times |
+| `readiness` (KE14) | A relay that votes must have logged all that any had applied. It looks ten times as often | VOTE |
+| EE3's test (KE17) | Unused invitations outlast a rolling restart | A relay voids those from before its start |
+| BK5's script (KE17) | It is back unchanged, with `leave`, and holds. EE4's and DE2's cases were already in `bk3_ee4_de2_…py` | Not tried |
+| The `stalls` soak (KE28) | It must hang up, and have backlogs suspended. KA1, KA3 and KA8 have tests by now | `stalls` is left out |
+| Overload (KE11) | Against what links now carry, the least goodput is 75 to 80%. That is an expected failure of [N330](../bugs/n330-goodput-dips-as-a-surge-begins.md) | |
 
-| Check | Now |
-|---|---|
-| The checker's offline time | It is that release's file again. [SL1](../bugs/sl1-the-checker-misjudged-absences.md)'s wait can again be overstated, which is the safe side. |
-| The simulator's `HELD` | It is excused only on a link that was dialled before the operator saw every hold end. |
-| Its `ROLLED_BACK` | Only for a phone that has not enrolled, on a link that was dialled before the operator saw its invitation registered. |
-| The audit's `readiness` | An emptied relay serves by design. When it does, it must have applied all that any relay had before its disk was lost. |
-| The people's oracle | Direct conversations are new, so it replaced nothing. The excuse now also needs the seat to have ended. |
-| `an_mls_rs_member_keeps_the_roll` | Unchanged, and looser in one way: it passes over `QUEUED` for a commit. The old test needed a turn of 400 ms to outlast another command, which nothing promises. Each commit must still be logged and agreed on. |
-| `backlog.spec.ts` | Unchanged, and as strict. It asserts what it did, and only its staging differs. `keeping.rs` covers a device that has saved no commits ahead. |
-
-`make soak` had no run with edges, and now has one.
-
-## Fuzzers
-
-These parsers were new since `f1688e7b`, and no fuzzer reached them.
-
-| Parser | Fuzzer |
-|---|---|
-| The frames that carry an edge's link, and the JSON in them. `edges` had only what is inside | `pipes`, new |
-| A stored conversation's head, summaries and segments | `conversations`, new |
-| `edge.toml`, and the operator's pass | `configs` |
-| A commit's notes of additions and checks | `notices` |
-| Stored Welcomes in their older form | `nodes` |
-
-`conversations` found two panics on a damaged store: a message with no source, and an old summary whose size overflowed. Both are fixed, and 3.2 million more inputs found nothing. Only the device's own sealed store reaches that code.
+**Left as they were.** D100 still does not ask that an uninformed member leave the thief out, as such a member must now seat a due phone. Of KE22, the 90,000 moves are under the 90,800 that evening out the delays would take, and the other two limits are still fitted. KE27 was not worked on.
+**Of KT1 to KT12, no cause was found.** KT1 and KT2 have the runs above. The rest were not run.

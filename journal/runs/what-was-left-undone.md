@@ -31,7 +31,7 @@ Paths that are not merged now go in [`tried/`](../tried) as patches.
 - The peak on busy hosts since its fixes, and any of those fixes by itself on many machines.
 - The day's first send and a newcomer's, among 8,000 on forty relays.
 - A rebuild on forty relays or on real disks, and two million devices returning to a restored cluster.
-- `scripts/mutants`, and the soaks of overload, the log and the archive. [The other long checks](the-long-checks.md) ran before history, backups and the larger groups were merged.
+- `scripts/mutants`, and the soaks of overload, the log and the archive. [The other long checks](the-long-checks-before-0-2-0.md) ran before history, backups and the larger groups were merged.
 - The fuzzers `earlier` and `backups` have never run under `cargo fuzz`.
 - The Docker image, the units under a running systemd, `cargo install --git`, and any real phone.
 
