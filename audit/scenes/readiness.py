@@ -49,7 +49,7 @@ def play(port, relays, draw):
         if logged := {it["shard"]: it["last_index"] for it in shards(relay) if it["voter"]}:
             trust("voted", relay, shortfall(logged))
         if any(relay.counts("greetings_total", "live_deliveries_total", "history_deliveries_total")) and (now := applied(relay)):
-            trust("served", relay, shortfall(now))
+            trust("served", relay, shortfall({shard: now[shard] for logs in committed for shard in logs}))
         if ready := relay.ready():
             trust("ready", relay, len(share - pieces(relay)))
         return ready

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 use std::time::SystemTime;
 
-use hawser_protocol::wire::{Follow, ReadRange, Reason, Stamp, notice::Kind};
+use hawser_protocol::wire::{Follow, Ping, ReadRange, Reason, Stamp, notice::Kind};
 
 use crate::fleet::{ATTENDED, Fleet, eventually};
 use crate::line::Line;
@@ -164,8 +164,8 @@ fn a_range_from_a_record_of_a_lost_branch_is_refused_for_good() {
     copy_folders(&mut fleet, &NODES, "data", "backup");
     ana.reconnect(&fleet, 0);
     let next = ana.cursor.unwrap();
-    ana.say(&["lost"]);
-    let stamp = ana.ask(Follow { group: GROUP, next, ..Follow::default() }, |it| match it {
+    ana.post(&["lost"]);
+    let stamp = ana.ask(Ping {}, |it| match it {
         Kind::Record(record) => Some(Stamp { time_ms: record.time_ms, tag: record.time_tag }),
         _ => None,
     });
