@@ -372,6 +372,7 @@ Measurements, soaks and independent checks.
 - [The fixes to restarts, people's messages and edges were checked](runs/the-fixes-to-restarts-people-and-edges-were-checked.md)
 - [A long history was linked, backed up and restored](runs/a-long-history-was-linked-and-restored.md)
 - [The long checks](runs/the-long-checks.md)
+- [What the fixes after `598afa08` left](runs/what-the-fixes-after-598afa08-left.md)
 
 ## Bugs
 
@@ -448,6 +449,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [SR2: After two restarts, an old leave undid a later addition](bugs/sr2-an-old-leave-undid-a-later-addition.md)
 - [XK3: A device in use can expire while the cluster's time lags](bugs/xk3-a-device-in-use-can-expire-while-the-clusters.md)
 - [TR1: What a revoked phone had linked since a restore stayed valid](bugs/tr1-a-revoked-phones-links-outlasted-a-restore.md)
+- [TF3: Long checks failed on a starved machine](bugs/tf3-long-checks-failed-on-a-starved-machine.md)
 
 ### Fixed
 
@@ -1451,7 +1453,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XP40: One shard's window collapsed, and its senders waited for 43 s](bugs/xp40-one-shards-window-collapsed.md)
 - [XP41: After one burst of loss, delay alone held the write limit under its floor](bugs/xp41-delay-held-the-write-limit-under-its-floor.md)
 - [TL1: A queue to devices had their records held for longer than it delayed them](bugs/tl1-a-queue-to-devices-held-records-for-seconds.md)
-- [SL2: One ship's full link was taken for the relay's own](bugs/sl2-one-ships-link-was-taken-for-the-relays.md)
+- [TL2: One ship's full link was taken for the relay's own](bugs/tl2-one-ships-link-was-taken-for-the-relays.md)
 - [XP42: An idle relay that was cut off reset dials, as if its link were full](bugs/xp42-an-idle-relay-reset-dials-as-if-its-link-were-full.md)
 - [KA40: The documents were wrong, and the installed guides had dead links](bugs/ka40-the-documents-were-wrong.md)
 - [KA31: `read` exits with 0 when history is unreadable](bugs/ka31-read-exits-with-0-when-history-is-unreadable.md)
@@ -1544,7 +1546,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [UO4: A restart cast out whoever had got a phone while the group was frozen](bugs/uo4-a-restart-cast-out-whoever-had-got-a-phone.md)
 - [UO5: After a rollback and a restore, a member who saw somebody go sent to her](bugs/uo5-a-restart-brought-back-somebody-after-a-rollback.md)
 - [VP9: A message that waited as `blocked` held up a link](bugs/vp9-a-blocked-message-holds-up-a-link.md)
-- [VP1, VP2, VP3, VP4, VP8, UW1, UW2, UW3, UW4, UW5: A restored phone was not always corrected](bugs/vp1-a-restored-phone-is-not-always-corrected.md)
+- [VP1, VP2, VP3, VP4, VP8, UW10, UW2, UW3, UW4, UW5: A restored phone was not always corrected](bugs/vp1-a-restored-phone-is-not-always-corrected.md)
 - [YP6: A backup had no copies of files](bugs/yp6-a-backup-has-no-files.md)
 - [TH1: A conversation's earlier groups were read in reverse](bugs/th1-earlier-generations-are-read-in-reverse.md)
 - [UC1: In a large group, a slow admin's own commit never won](bugs/uc1-a-slow-admins-commit-never-won.md)
@@ -1553,7 +1555,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [UW9: A departing device never caught up once its sibling was revoked](bugs/uw9-a-departing-device-kept-asking-for-a-removal.md)
 - [SR1: A renewal that was kept for a lag was its connection's last](bugs/sr1-a-kept-renewal-was-a-connections-last.md)
 - [SR4: A backup lacked the renewals that were kept for a lag](bugs/sr4-a-backup-lacked-kept-renewals.md)
-- [TL1: A queue to devices had their records held for longer than it delayed them](bugs/tl1-a-queue-to-devices-held-records-for-seconds.md)
 - [SP2: An iPhone's location survived in Ogg and FLV](bugs/sp2-an-iphones-location-survived-a-conversion.md)
 - [TG1: A slow admin's long lease held messages that waited for a seating](bugs/tg1-a-long-lease-held-messages-that-awaited-a-seating.md)
 - [TG2: A sender who may not add was often not warned that a phone was passed by](bugs/tg2-a-sender-who-may-not-add-was-not-warned.md)

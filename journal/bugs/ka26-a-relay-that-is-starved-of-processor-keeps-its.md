@@ -4,7 +4,7 @@ Bug: KA26
 
 Found by: the review of the journal at `598afa08`. What follows is of that commit.
 
-Open: A relay that is starved of processor still makes 6 to 11% of a small cluster's deliveries over 100 ms late, where the goal is 2%.
+Open: A relay that is starved of processor still makes 6 to 11% of a small cluster's deliveries over 100 ms late, where the goal is 2%. With a bare majority, a thin link and a crowd of readers too, sends have waited 6 to 18 s.
 
 - **What.** A relay that is starved of processor keeps its shards, and sheds its devices too slowly. 16% of deliveries were late, against 2%
 - **Harm.** Delay

@@ -1,8 +1,8 @@
 # A restored phone was not always corrected
 
-Bug: VP1, VP2, VP3, VP4, VP8, UW1, UW2, UW3, UW4, UW5, SP1, SP3, SP5
+Bug: VP1, VP2, VP3, VP4, VP8, UW10, UW2, UW3, UW4, UW5, SP8, SP3, SP5
 
-Found by: two independent tests of the fix of [EH1](eh1-a-backup-brings-back-a-deleted-message.md), which caused VP3, UW1 and UW4. A third, of this fix, found the last three.
+Found by: two independent tests of the fix of [EH1](eh1-a-backup-brings-back-a-deleted-message.md), which caused VP3, UW10 and UW4. A third, of this fix, found the last three.
 
 | | How it showed | Cause |
 |---|---|---|
@@ -13,10 +13,10 @@ Found by: two independent tests of the fix of [EH1](eh1-a-backup-brings-back-a-d
 | UW5 | An author did not tell that an admin had deleted her message | She looked only for her own deletions |
 | VP4 | If a device was linked before the author connected, she did not answer until she next wrote | An answer waited for the new member to be looked up, which is done only once something is queued |
 | VP3 | After the notice had replaced a message, a later edit was not shown. The notice was in no later backup | A notice is no message |
-| UW1 | A corrected caption took its file | The same |
+| UW10 | A corrected caption took its file | The same |
 | VP8 | A linked device kept an edited message's old words | The same, so nothing was passed on. And a device that had not asked ignored answers |
 | UW4 | The bindings gave no event for a correction | It changed only positions that every reader had passed |
-| SP1 | Her own edit that had waited offline corrected nothing | Its proof had the cursor at which it was queued, which was before the backup's edit. It is now signed as it is first encrypted |
+| SP8 | Her own edit that had waited offline corrected nothing | Its proof had the cursor at which it was queued, which was before the backup's edit. It is now signed as it is first encrypted |
 | SP3 | A device that restored, shared and was revoked before it had a seat never asked | Only backups carried open questions. Parcels now do too |
 | SP5 | `edit`, `delete` and `react` denied that an outdated message was there | They looked for its words |
 

@@ -236,7 +236,7 @@ fn an_author_tells_that_an_admin_has_deleted_her_message() {
     assert_eq!(apps.reads(new, group), ["-", "kept"]);
 }
 
-/// Bug SP1.
+/// Bug SP8.
 #[test]
 fn her_edit_that_waited_offline_is_proved_to_be_the_later() {
     let (mut apps, group) = crew();

@@ -1,4 +1,4 @@
-"""SP1: her edit that waited offline did not correct her restored phone. SP3: a question went with the device that was to ask it. SP5: she could not change an outdated message."""
+"""SP8: her edit that waited offline did not correct her restored phone. SP3: a question went with the device that was to ask it. SP5: she could not change an outdated message."""
 
 from kit import expect, main, offline
 from uw_kit import pair, recover
@@ -15,7 +15,7 @@ def edited_offline(make):
     offline(laptop, "edit", group, record, "code 3")
     settle(laptop, ben)
     now = held(recover(world, "ana", ben), group)
-    expect("SP1", "the old words are gone", held(ben, group) == ["code 3"] and now == [], now)
+    expect("SP8", "the old words are gone", held(ben, group) == ["code 3"] and now == [], now)
 
 
 def restored_on_a_stopgap(make):

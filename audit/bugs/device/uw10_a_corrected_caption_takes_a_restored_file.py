@@ -1,4 +1,4 @@
-"""UW1: a file whose caption was edited after the backup is erased, with its key, from the phone that restores it."""
+"""UW10: a file whose caption was edited after the backup is erased, with its key, from the phone that restores it."""
 import os
 from uw_kit import *
 
@@ -13,7 +13,7 @@ def scene(make, is_edited):
     new = recover(w, "ben", ana)
     new.must("restore", w.folder / "backup")
     saved = new.run("save", g, record, w.folder / "out")
-    expect("UW1", f"caption edited: {is_edited}. The restored phone can save the file", saved.code == 0 and (w.folder / "out").read_bytes() == file.read_bytes(), saved)
+    expect("UW10", f"caption edited: {is_edited}. The restored phone can save the file", saved.code == 0 and (w.folder / "out").read_bytes() == file.read_bytes(), saved)
 
 def control(make): scene(make, False)
 def edited(make): scene(make, True)
