@@ -1445,6 +1445,7 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XP41: After one burst of loss, delay alone held the write limit under its floor](bugs/xp41-delay-held-the-write-limit-under-its-floor.md)
 - [TL1: A queue to devices had their records held for longer than it delayed them](bugs/tl1-a-queue-to-devices-held-records-for-seconds.md)
 - [SL2: One ship's full link was taken for the relay's own](bugs/sl2-one-ships-link-was-taken-for-the-relays.md)
+- [TL2: A relay that knew that it was cut off kept a revoked device for 15 s](bugs/tl2-a-relay-that-knew-it-was-cut-off-kept-its-devices.md)
 - [XP42: An idle relay that was cut off reset dials, as if its link were full](bugs/xp42-an-idle-relay-reset-dials-as-if-its-link-were-full.md)
 - [KA40: The documents were wrong, and the installed guides had dead links](bugs/ka40-the-documents-were-wrong.md)
 - [KA31: `read` exits with 0 when history is unreadable](bugs/ka31-read-exits-with-0-when-history-is-unreadable.md)

@@ -49,4 +49,4 @@ The edge now empties within 15 s. But it then looks quick, and was refilled twic
 This link is full with under 60 devices, and a delay of 400 ms is too little to count as very slow. The change also broke two tests, in which a relay that has recovered must have its devices back in seconds. It was undone.
 Both runs were within the script's 10 s, which the earlier one was not.
 
-**Test.** `audit/bugs/edges/xe6_an_edge_with_a_full_link_keeps_its_devices.py`, expected to fail.
+**Test.** `audit/bugs/edges/xe6_an_edge_with_a_full_link_keeps_its_devices.py`. It held in those two runs, by about a second, and has failed in all earlier ones.

@@ -26,4 +26,4 @@ That does not prove that T must be 15 s. No value is proved best.
 - T was 1.2 s at first. With 19 of 40 relays lost, the rest dropped their devices 184 times in a minute, and the dials took what capacity was left.
 - [A T of 2.5 s](../tried/shed-devices-after-any-short-silence.patch) passed the cluster's tests and the simulator's scenes, so it did not fail. It was not kept, since none of those has a bare majority with 390,000 devices, and it could not be run at that size.
 
-**Test.** `audit/bugs/membership/yf5_a_relay_that_is_cut_off_keeps_a_revoked_device.py`. Its case `cut_off` holds, and `in_two_steps` is expected to fail.
+**Test.** `audit/bugs/membership/yf5_a_relay_that_is_cut_off_keeps_a_revoked_device.py`, expected to fail. The part that is fixed has [a script of its own](tl2-a-relay-that-knew-it-was-cut-off-kept-its-devices.md).
