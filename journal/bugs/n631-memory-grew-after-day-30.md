@@ -47,4 +47,6 @@ The machine had a load of 120 to 460, and the phones were 1.4 to 3.4 s late at p
 **A false alarm.** The two runs that were checked reported that device 1642 had lost messages. The plan brings it back after 29 days, and sends it away again six accelerated hours later, which is 5 s. Starved, it did not finish in those.
 In the first run it missed what was sent up to 89 s, and next connected after 700 s. That was over 30 days old, and no other device was ever so far behind. The checker takes any expiry in an accelerated run for a loss.
 
+**At `3a89e705`** both workloads [failed again on a starved machine](../runs/the-long-checks.md), by their waits. Memory levelled off in both.
+
 **Test.** None fails reliably. `SEED=877840753 audit/promises/load.sh BINARIES steady-month` repeats the plan, and `verdict.py` puts a rise of p99 down to this bug if it stays under a second.

@@ -11,12 +11,13 @@ CI runs none of these. They ran on a shared 32-core machine at loads of 25 to 32
 | `make audit`, seed 206145298 | `3a89e705` | All 20 runs held. |
 | The simulator: 300 seeds of `--people --direct`, 200 each of `--people` and plain, 100 each of `--hostile` and `--edges`, 60 of `--small-disks` and 20 crowds | `3a89e705` | Four failed: TK1, and the three faults of the simulator below. |
 | `--people --direct` again | With those mended | Two of 3,073 failed, both by TK2. |
-| The same | With TK2's fix | SOAK |
-| `make promises` | `3a89e705` | PROMISES |
+| The same | With TK2's fix | None of 1,186 failed. **The 20,000 that were wanted did not fit,** at 0.3 to 3 seeds a second. |
+| `make promises` | `3a89e705` | 27 of its 38 parts ran, counting each workload. 628 statements held, and **it failed,** as below. |
 | `make month`, with its disks in memory | `3a89e705` | **It failed.** The load rose from 30 to 300, and the phones were 5.6 s late at p99. The median delivery went from 0.12 s to minutes, and the backlog never cleared. Two devices were told of expiry, which was not traced. Memory stayed between 397 and 407 MB from day 12 to 34, but that says little, as few backlogs were read. |
-| The fuzzers | FUZZ |
+| All 20 fuzzers, for a minute each from no corpus | `a8d1e50c` | None found anything. They ran 5,000 to 3.8 million inputs each. Their lock file was stale. |
+| `backlogs.py rollback_of_saved_commits`, in a debug build | With TK3's fix | It held. |
 
-**Not run:** NOTRUN
+**Not run:** `make mutants`, whose patches applied at `3a89e705`; the soaks of `--upgrade`, overload, the log and the archive; `make bugs`; and of `make promises`, `forty.py`, `attacks.sh`, `insiders.sh`, `rolling_upgrade.sh`, the four runs with run directories, and the workloads `stale-neighbours`, `tiny-and-split` and `wide-regions`. `rolling_upgrade.py` has not run since it came to share `load_in_parts.py`. The other script that does, from `598afa08`, held at `06dce360`.
 
 ## What broke in `make promises`
 
@@ -49,7 +50,7 @@ An independent reader found the first fair, the third slightly looser but right,
 | N412's test, and that of a store of 0.1.0 | Both call `migrate` | That skips its indexing |
 | D100 (KE3) | It has its settled case again | A device ignores a list that it has seen with a revocation |
 | Claims | One wave has its own row, at 1 MiB logged and 13 held | Each is logged four times |
-| `readiness` (KE14) | A relay that votes must have logged all that any had applied. It looks ten times as often | VOTE |
+| `readiness` (KE14) | A relay that votes must have logged all that any had applied. It looks ten times as often | Its history is doctored. **No planted bug has made it fail:** a relay that kept its old id crashed first, and a leader that gave the vote at once was not noticed, perhaps as catching up on loopback is too quick |
 | EE3's test (KE17) | Unused invitations outlast a rolling restart | A relay voids those from before its start |
 | BK5's script (KE17) | It is back unchanged, with `leave`, and holds. EE4's and DE2's cases were already in `bk3_ee4_de2_…py` | Not tried |
 | The `stalls` soak (KE28) | It must hang up, and have backlogs suspended. KA1, KA3 and KA8 have tests by now | `stalls` is left out |
