@@ -1453,7 +1453,6 @@ Each says whether a fix has been tried since `414cbc76`.
 - [XP40: One shard's window collapsed, and its senders waited for 43 s](bugs/xp40-one-shards-window-collapsed.md)
 - [XP41: After one burst of loss, delay alone held the write limit under its floor](bugs/xp41-delay-held-the-write-limit-under-its-floor.md)
 - [TL1: A queue to devices had their records held for longer than it delayed them](bugs/tl1-a-queue-to-devices-held-records-for-seconds.md)
-- [SL2: One ship's full link was taken for the relay's own](bugs/sl2-one-ships-link-was-taken-for-the-relays.md)
 - [TL2: A relay that knew that it was cut off kept a revoked device for 15 s](bugs/tl2-a-relay-that-knew-it-was-cut-off-kept-its-devices.md)
 - [XP42: An idle relay that was cut off reset dials, as if its link were full](bugs/xp42-an-idle-relay-reset-dials-as-if-its-link-were-full.md)
 - [KA40: The documents were wrong, and the installed guides had dead links](bugs/ka40-the-documents-were-wrong.md)
@@ -1564,3 +1563,4 @@ Each says whether a fix has been tried since `414cbc76`.
 - [ZE3: No file can be saved across a wide area on which 128 KiB take over 2 s](bugs/ze3-no-file-can-be-saved-across-a-wide-area.md)
 - [TK3: After a rollback, a device that had only saved lost commits stopped](bugs/tk3-a-saved-commit-of-a-lost-branch-is-never-refused.md)
 - [UW6: The record's checker crashed on earlier reactions](bugs/uw6-the-records-checker-crashed-on-earlier-reactions.md)
+- [TL3: One ship's full link was taken for the relay's own](bugs/tl3-one-ships-link-was-taken-for-the-relays.md)

@@ -4,8 +4,8 @@ The README's known issues are what is open. This lists what was tried and failed
 
 ## The last independent tests
 
-Three tests of `3a89e705` found 17 bugs: UC1, UC2, UO1 to UO6, and UW2 to UW10. Three tests of their fixes, at `06dce360`, found 15: SP2 to SP8, SR1 to SR5, TG1, TG2 and TL2. Fixes had caused four of those.
-**No independent test has run the fixes to those 15,** nor those to UO5, UO6, UW8, UW9, TK2, TK3, TL1, YF5 and ZE3. Nor did one reach VR8, TR2, KA34, KA4, VP7 or ZB3.
+Three tests of `3a89e705` found 17 bugs: UC1, UC2, UO1 to UO6, and UW2 to UW10. Three tests of their fixes, at `06dce360`, found 15: SP2 to SP8, SR1 to SR5, TG1, TG2 and TL3. Fixes had caused four of those.
+**No independent test has run the fixes to those 15,** nor those to UO5, UO6, UW8, UW9, TK2, TK3, TL1, TL2 and ZE3. Nor did one reach VR8, TR2, KA34, KA4, VP7 or ZB3.
 
 At `06dce360`, recorded loads with failing relays and edges showed no loss, fork or leak in 14,600 acknowledged sends and 2,606 commands. One of three seeds stalled for 41 s on an overloaded machine, and for 36 s at `3a89e705`.
 Nine relays and three edges of `598afa08` were upgraded, rolled back and finished under load, with a longest stall of 1.5 s.
@@ -30,13 +30,13 @@ The patches for YP3, KA5, KA16, KA21, KA23 and WO1 in [`tried/`](../tried) only 
 ## Weak checks
 
 - These have no expected failure: KA27, KA28, TF3, XP32, XP34's collapse, XF10, KA18's heir, KA23's third case, N78's 30 s, YP4 on one node, N590 after the loss of a minority, and TF2's notes and WMV.
-- A script that is named after an open bug may break in any way. So nothing guards the fixed parts of YF5 and EH4.
+- A script that is named after an open bug may break in any way. So nothing guards the fixed part of EH4.
 - `founders.rs` no longer has a `resume` from an operator's clock that is days behind.
 - XP3 was closed by runs of one of its two cases on a quiet machine, with no change.
 
 ## Not run
 
-- The worst morning at full size since XP34's fixes, and `peak-loss.toml` since TL1's and TL2's.
+- The worst morning at full size since XP34's fixes, and `peak-loss.toml` since TL1's and TL3's.
 - [The long checks](the-long-checks.md) on the final code.
 - The package under a running systemd, Firefox by an independent test, and forged notes between a person's own devices.
 
@@ -48,6 +48,7 @@ The patches for YP3, KA5, KA16, KA21, KA23 and WO1 in [`tried/`](../tried) only 
 - One disk image from before a restore, and a power cut, stop writes. `status` then names the wrong disks to empty.
 - While a device is barred, `send @PERSON` says that its owner has no device, though he has another. With a frozen conversation, `decline @PERSON` exits with 4.
 - Old words stay on a restored phone if their author and the admins are all on phones that never read the change.
+- `export` of 2 million messages took 1 GB of memory, which grows with the history.
 - Links carry no copies of files, and a person's own attachments are in no backup unless she has saved them.
 - `status` sometimes uses its whole timeout and exits with 0, as with a queued `leave`.
 - Commands that are killed within 2.5 s never finish a large addition on a slow link, as the batch's size is not saved.

@@ -168,7 +168,7 @@ mod tests {
         assert_eq!(cases, cases.map(|(case, _)| (case, 0)));
     }
 
-    /// Bug TL2.
+    /// Bug TL3.
     #[test]
     fn a_queue_counts_only_if_half_of_the_devices_on_both_transports_meet_it() {
         let delays_ms = [[320, 2720], [1400, 3000], [1600, 3000]]

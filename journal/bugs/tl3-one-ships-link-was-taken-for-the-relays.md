@@ -1,6 +1,6 @@
 # One ship's full link was taken for the relay's own
 
-Bug: TL2
+Bug: TL3
 
 Found by: the independent test of [N590's fix](n590-a-regions-loss-at-the-peak-stalls-sends.md). No release had it.
 
