@@ -50,7 +50,7 @@ TCP's smoothed round trip would have been simpler. It falls only with each write
 
 ## What is left
 
-- **Nothing measures that queue over QUIC,** whose devices put off their acknowledgements. So the fix does nothing [unless most devices are on TCP](tl2-one-ships-link-was-taken-for-the-relays.md).
+- **Nothing measures that queue over QUIC,** whose devices put off their acknowledgements. So the fix does nothing [unless most devices are on TCP](tl3-one-ships-link-was-taken-for-the-relays.md).
 - **The relay is filled again** once it has emptied, so the queue returns every half minute. Filling it slowly [was tried](xe6-an-edge-whose-link-is-full-keeps-its-devices.md), and is not kept.
 - **After the 19, every survivor's link is full** while about 170,000 devices shake hands, and a quorum takes a second. In both runs, a leader that was given shards late then refused posts until 152 s. No attempt was made at either.
 
