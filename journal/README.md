@@ -1564,3 +1564,4 @@ Each says whether a fix has been tried since `414cbc76`.
 - [TK3: After a rollback, a device that had only saved lost commits stopped](bugs/tk3-a-saved-commit-of-a-lost-branch-is-never-refused.md)
 - [UW6: The record's checker crashed on earlier reactions](bugs/uw6-the-records-checker-crashed-on-earlier-reactions.md)
 - [TL3: One ship's full link was taken for the relay's own](bugs/tl3-one-ships-link-was-taken-for-the-relays.md)
+- [TF4: The Kotlin compiler filled its code cache](bugs/tf4-the-kotlin-compiler-filled-its-code-cache.md)

@@ -5,7 +5,7 @@ The README's known issues are what is open. This lists what was tried and failed
 ## The last independent tests
 
 Three tests of `3a89e705` found 17 bugs: UC1, UC2, UO1 to UO6, and UW2 to UW10. Three tests of their fixes, at `06dce360`, found 15: SP2 to SP8, SR1 to SR5, TG1, TG2 and TL3. Fixes had caused four of those.
-**No independent test has run the fixes to those 15,** nor those to UO5, UO6, UW8, UW9, TK2, TK3, TL1, TL2 and ZE3. Nor did one reach VR8, TR2, KA34, KA4, VP7 or ZB3.
+**When this was written, no independent test had run the fixes to those 15,** nor those to UO5, UO6, UW8, UW9, TK2, TK3, TL1, TL2 and ZE3. Nor did one reach VR8, TR2, KA34, KA4, VP7 or ZB3.
 
 At `06dce360`, recorded loads with failing relays and edges showed no loss, fork or leak in 14,600 acknowledged sends and 2,606 commands. One of three seeds stalled for 41 s on an overloaded machine, and for 36 s at `3a89e705`.
 Nine relays and three edges of `598afa08` were upgraded, rolled back and finished under load, with a longest stall of 1.5 s.
@@ -22,7 +22,7 @@ An independent reader classed them, and did not check older proofs again.
 | Fixed in part | EH4, F11, KA11, KA16, KA23, KA29, N148, N230, N590, SP4, TH2, TR1, UO6, V4, WO2, XK3, XP34, YP4, ZH6 |
 | No fix, real attempt or proof | **YP3**, **TF2**, KA19, KA21, KA27, KA28, PD3, TF3, WO1, XP32 |
 
-The patches for YP3, KA5, KA16, KA21, KA23 and WO1 in [`tried/`](../tried) only take out a guard, to show what it is for.
+A25 and R21 have had no attempt for an even list of nodes. The patches for YP3, KA5, KA16, KA21, KA23 and WO1 in [`tried/`](../tried) only take out a guard, to show what it is for.
 
 **Losses and leaks with a fix left to try:** X3, whose two patches pass its test but lack a migration and a review; RR4, whose attempt failed for a cause that was not traced; YP3, by a second cursor; and KA5, TH2, TF2, YF5 and ZH6.
 [TH2](../bugs/th2-a-revoked-phones-proof-erases-her-own-messages.md) was caused by VP1's fix, which was kept.
@@ -48,6 +48,7 @@ The patches for YP3, KA5, KA16, KA21, KA23 and WO1 in [`tried/`](../tried) only 
 - One disk image from before a restore, and a power cut, stop writes. `status` then names the wrong disks to empty.
 - While a device is barred, `send @PERSON` says that its owner has no device, though he has another. With a frozen conversation, `decline @PERSON` exits with 4.
 - Old words stay on a restored phone if their author and the admins are all on phones that never read the change.
+- `marks_pass_only_what_was_shown_and_choices_outlast_groups_whatever_fails` fails on a direct conversation's settings at seed 72, which CI does not play. On one earlier commit, seed 2 left a message unread on a linked phone. Neither was traced.
 - `export` of 2 million messages took 1 GB of memory, which grows with the history.
 - Links carry no copies of files, and a person's own attachments are in no backup unless she has saved them.
 - `status` sometimes uses its whole timeout and exits with 0, as with a queued `leave`.
